@@ -1,9 +1,9 @@
 //! Finding the table, or making one that fits a file.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tallyfold_client::QueryRequest;
-use tallyfold_model::{Column, ColumnType, TableSpec};
-use tallyfold_sql::{full_name, quoted};
+use tallyfold_model::{Column, ColumnType, DATABASE, TableSpec, name_in};
+use tallyfold_sql::{full_name, quoted, quoted_name};
 
 use super::{
     dialect,
@@ -39,10 +39,20 @@ pub async fn table(
     dialect: &dialect::Args,
     input: &mut Input,
 ) -> Result<KnownTable> {
+    let parts = parts_of(name);
+    let stored = match &parts[..] {
+        [table] => table.clone(),
+        [database @ .., schema, table] if database.is_empty() || database == [DATABASE] => {
+            name_in(schema, table)
+        }
+        _ => bail!("{name} is not in {DATABASE:?}, the only database"),
+    };
+    // A shell takes the quotes from a name such as "Sales".
+    let as_written = Some(name).filter(|it| !it.contains(['.', '"'])).unwrap_or(&stored);
     let find = async || -> Result<_> {
         let tables = connection.tables().await?;
         let named = |name: &str| tables.iter().find(|table| table.name == name);
-        named(name).or_else(|| named(&name.to_lowercase())).map(KnownTable::of).transpose()
+        named(as_written).or_else(|| named(&stored)).map(KnownTable::of).transpose()
     };
     if let Some(table) = find().await? {
         return Ok(table);
@@ -54,7 +64,7 @@ pub async fn table(
         guess::columns(&input.content, &input.dialect).with_context(|| input.shown.clone())?;
     ensure!(!columns.is_empty(), "{} is empty, or none of its lines is a row", input.shown);
     let read_as = || format!("{} (read as {})", input.shown, input.dialect);
-    let request = QueryRequest::new(declaration(name, columns, args).with_context(read_as)?);
+    let request = QueryRequest::new(declaration(&parts, columns, args).with_context(read_as)?);
     println!("{};", request.sql);
     connection.request(async |to| to.ask(&request).await).await?;
     let table = find().await?.context("the table was dropped as soon as it was made")?;
@@ -63,6 +73,18 @@ pub async fn table(
     let request = QueryRequest::new(comment);
     connection.request(async |to| to.ask(&request).await).await?;
     Ok(table)
+}
+
+/// A name's parts as SQL reads them: between the points outside quotes, and in lower case unless quoted.
+fn parts_of(name: &str) -> Vec<String> {
+    let mut is_quoted = false;
+    let parts = name.split(move |it| {
+        is_quoted ^= it == '"';
+        it == '.' && !is_quoted
+    });
+    let unquoted =
+        |part: &str| Some(part.strip_prefix('"')?.strip_suffix('"')?.replace("\"\"", "\""));
+    parts.map(|part| unquoted(part).unwrap_or_else(|| part.to_lowercase())).collect()
 }
 
 /// The columns that `--create` may have guessed to hold numbers, in this run or an earlier one.
@@ -94,7 +116,7 @@ async fn has_guessed_types(connection: &Connection, table: &TableSpec) -> Result
 }
 
 /// Names are in lower case, so that queries need not quote them.
-fn declaration(table: &str, columns: Guesses, args: &Args) -> Result<String> {
+fn declaration(table: &[String], columns: Guesses, args: &Args) -> Result<String> {
     let quoted = |name: &str, quote: &str| {
         format!("{quote}{}{quote}", name.to_lowercase().replace(quote, &quote.repeat(2)))
     };
@@ -119,9 +141,6 @@ fn declaration(table: &str, columns: Guesses, args: &Args) -> Result<String> {
         none if none.is_empty() => none,
         options => format!(" WITH ({options})"),
     };
-    let table = match table.contains('.') {
-        true => full_name(&table.to_lowercase()),
-        false => quoted(table, "\""),
-    };
+    let table = Vec::from_iter(table.iter().map(|it| quoted_name(it))).join(".");
     Ok(format!("CREATE TABLE IF NOT EXISTS {table} (\n{}\n){with}", lines.join(",\n")))
 }

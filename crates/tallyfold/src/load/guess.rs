@@ -15,7 +15,7 @@ use super::{
         Dialect, is_null_word, members,
         numbers::{is_address, may_be_number},
         sample::{self, Cell, SampledColumn},
-        shapes::advice_for,
+        shapes::{DATE_ADVICE, advice_for, are_days, may_be_date_or_clock},
         times::{begins_year_first, may_be_time},
     },
     parquet,
@@ -56,7 +56,8 @@ pub fn require_numbers(piece: &Piece) -> Result<()> {
     let guessed = |name: &str| guessed_numbers.iter().find(|it| it.name == name.to_lowercase());
     let require = |column: Option<&Column>, word: &str, is_json: bool| {
         let Some(Column { name, column_type, .. }) = column else { return Ok(()) };
-        let is_changed = *column_type == ColumnType::Double && is_no_double(word)
+        let is_changed = *column_type == ColumnType::Double
+            && is_rounded(word, name, &piece.dialect)
             || !is_json && of_spelling(word) == ColumnType::Text && word.parse::<f64>().is_ok();
         ensure!(
             !is_changed || piece.dialect.is_given_as_null(word),
@@ -136,8 +137,15 @@ fn of_column(
     let types = Vec::from_iter(
         cells.iter().map(|it| of_cell(it, name, dialect).unwrap_or(ColumnType::Text)),
     );
-    match types.iter().copied().reduce(wider) {
-        Some(ColumnType::Double) if cells.iter().any(|cell| is_no_double(&cell.text)) => {
+    let guess = types.iter().copied().reduce(wider);
+    let mut rounded = cells.iter().filter(|it| is_rounded(it.text.trim_ascii(), name, dialect));
+    match guess {
+        Some(ColumnType::Double) if let Some(Cell { line, text, .. }) = rounded.next() => {
+            ensure!(
+                is_whole(text.trim_ascii()),
+                "line {line}: a double would round {text:?}. Add --type '{name}=DECIMAL(38,9)' with the \
+                 places that it needs, --type '{name}=TEXT', or --type '{name}=DOUBLE PRECISION' to round it"
+            );
             return Ok(ColumnType::Text);
         }
         Some(ColumnType::Text) => {}
@@ -154,12 +162,14 @@ fn of_column(
     }
     let values = typed().filter(is_value).count();
     if 2 * values < cells.len() {
-        let others = typed().filter(|it| !is_value(it));
-        let mut advised =
-            others.filter_map(|(it, _)| Some((it, advice_for(it.text.trim_ascii(), name)?)));
-        return match advised.next() {
+        let others =
+            || typed().filter(|it| !is_value(it)).map(|(it, _)| (it, it.text.trim_ascii()));
+        let has_shape = |word| advice_for(word, name).is_some() || may_be_date_or_clock(word);
+        let advised = others().find_map(|(it, word)| Some((it, advice_for(word, name)?)));
+        let as_days = || others().next().filter(|_| are_days(others().map(|it| it.1)));
+        return match advised.or_else(|| Some((as_days()?.0, DATE_ADVICE.into()))) {
             Some((Cell { line, text, .. }, advice))
-                if 2 * (values + 1 + advised.count()) > cells.len() =>
+                if 2 * (values + others().filter(|it| has_shape(it.1)).count()) > cells.len() =>
             {
                 bail!(
                     "line {line}: {text:?} looks like {advice}.\nIf the column is text, add --type '{name}=TEXT'"
@@ -192,9 +202,12 @@ fn of_cell(cell: &Cell, column: &str, dialect: &Dialect) -> Result<ColumnType> {
         _ => ColumnType::Text,
     };
     match guess {
-        ColumnType::Text => {
-            Ok(of_time(&dialect.times.respell(word, column, ColumnType::Date, &|| Ok(None))?))
-        }
+        ColumnType::Text => Ok(of_time(&dialect.times.respell(
+            word,
+            column,
+            ColumnType::Date,
+            &|_| bail!("a date has no hour"),
+        )?)),
         guess => Ok(guess),
     }
 }
@@ -224,12 +237,30 @@ fn is_code(word: &str) -> bool {
     is_whole(word) && (is_padded || word.parse::<i64>().is_err())
 }
 
-/// Whether it is a whole number that a double would round. A double may have been written as its
-/// shortest digits and zeros, or with all its digits.
-fn is_no_double(value: &str) -> bool {
-    let word = value.trim_ascii();
-    let is_rounded = |near: f64| format!("{near}") != word && format!("{near:.0}") != word;
-    word.len() > f64::DIGITS as usize && is_whole(word) && word.parse().is_ok_and(is_rounded)
+/// Whether a double would round a number of some column. A double may have been written with its
+/// shortest digits, or rounded to any number of them.
+fn is_rounded(word: &str, column: &str, dialect: &Dialect) -> bool {
+    fn mantissa(number: &str) -> &str {
+        number.split(['e', 'E']).next().unwrap_or(number)
+    }
+    let digits = |number: &str| {
+        String::from_iter(mantissa(number).chars().filter(char::is_ascii_digit))
+            .trim_matches('0')
+            .to_owned()
+    };
+    if word.len() <= f64::DIGITS as usize {
+        return false;
+    }
+    let number = dialect.numbers.respell(word, column).unwrap_or(word.into());
+    let Ok(near) = number.parse::<f64>() else { return false };
+    let written = digits(&number);
+    // Some programs print a double with a last digit that is not the nearest. No amount has so many places.
+    let places = mantissa(&number).split_once('.').map_or(0, |it| it.1.trim_end_matches('0').len());
+    let is_printed = written.len() <= 17 && places > 6 && near.abs() < 1e15;
+    let precision = written.len().saturating_sub(1);
+    !is_printed
+        && digits(&format!("{near:e}")) != written
+        && digits(&format!("{near:.precision$e}")) != written
 }
 
 /// The type of a value as a batch spells it.
@@ -293,6 +324,30 @@ mod tests {
             "{\"z\": 1, \"a\": \"7\"}\n{\"z\": 1.5, \"at\": \"2024-01-31 10:00:00\"}\n{\"z";
         assert_eq!(guessed(ndjson), [Double, Text, Timestamp]);
         assert_eq!(guessed(&format!("{{\"id\": -1}}\n{{\"id\": {}}}\n", u64::MAX)), [UNSIGNED]);
+    }
+
+    #[test]
+    fn no_guess_rounds_a_number_or_sorts_times_wrongly() {
+        let guess = |values: &str| {
+            let text = String::from_iter(values.split(' ').map(|it| format!("1;{it}\n")));
+            let input = Input::of_bytes(format!("n;v\n{text}").as_bytes()).unwrap();
+            columns(&input.content, &input.dialect).unwrap().pop().unwrap().1.ok()
+        };
+        for (values, expected) in [
+            ("541448860012345601.0", None),
+            ("541448860012345601,0", None),
+            ("5.41448860012345601e+17", None),
+            ("12345678901234.567891", None),
+            ("0.30000000000000004 0.10000000000000001 1.000000000000000056e-01", Some(Double)),
+            ("0.25000000000000000000 1000000000000000000000.0", Some(Double)),
+            ("9:30 10:00 10:30", None),
+            ("09:30 10:00 10:30", Some(Text)),
+            ("8.10.26 9.10.26 10.10.26", None),
+            ("4.1.26 5.1.26 6.1.26 7.1.26 8.1.26 9.1.26 10.1.26", None),
+            ("1.8.10 1.8.11 1.8.12 1.8.13 1.8.14 1.8.15 1.8.16", Some(Text)),
+        ] {
+            assert_eq!(guess(values), expected, "{values}");
+        }
     }
 
     #[test]

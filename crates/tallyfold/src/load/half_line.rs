@@ -9,7 +9,11 @@ use tallyfold_client::{Client, Listed, QueryRequest};
 use tallyfold_model::{BatchId, Code};
 use tallyfold_sql::{full_name, quoted, quoted_name};
 
-use super::{Loader, identity::Span, recognition::parts_of};
+use super::{
+    Loader,
+    identity::{Record, Span},
+    recognition::parts_of,
+};
 use crate::connect::is_refusal;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -61,7 +65,7 @@ impl Loader {
         })
     }
 
-    async fn has_row(&self, row: &RecordBatch) -> Result<bool> {
+    pub(super) async fn has_row(&self, row: &RecordBatch) -> Result<bool> {
         let mut tests = Vec::new();
         for (field, column) in row.schema_ref().fields().iter().zip(row.columns()) {
             let name = quoted_name(field.name());
@@ -71,8 +75,10 @@ impl Loader {
             });
         }
         let table = full_name(&self.table.spec.name);
-        let request =
-            &QueryRequest::new(format!("SELECT 1 FROM {table} WHERE {}", tests.join(" AND ")));
+        let request = &QueryRequest::new(format!(
+            "SELECT 1 FROM {table} WHERE {} LIMIT 1",
+            tests.join(" AND ")
+        ));
         let ask = |to: &Client| {
             let to = to.clone();
             async move { to.ask(request).await }
@@ -94,6 +100,16 @@ impl Loader {
     /// Whether a batch is known to have no row left at a snapshot, or else now.
     pub(super) async fn is_empty(&self, batch: &BatchId, snapshot: Option<u64>) -> Result<bool> {
         Ok(self.rows_left(batch, snapshot).await?.is_some_and(|parts| parts.is_empty()))
+    }
+
+    /// How many rows a batch has left, with those that statements have written anew, unless that cannot be told.
+    pub(super) async fn count_left(&self, batch: &BatchId, saved: &Record) -> Result<Option<u64>> {
+        let mut rows = 0;
+        for holder in [batch].into_iter().chain(saved.rewrites.get(batch).into_iter().flatten()) {
+            let Some(parts) = self.rows_left(holder, None).await? else { return Ok(None) };
+            rows += parts.iter().map(|it| it.num_rows() as u64).sum::<u64>();
+        }
+        Ok(Some(rows))
     }
 
     /// Those of a batch's parts that have rows then, unless it cannot be fetched any more.

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
 use tallyfold_client::{Identity, Listed};
 use tallyfold_ledger::CUTS;
-use tallyfold_model::{BatchId, Digest};
+use tallyfold_model::{BatchId, Digest, RowOrigin};
 
 use super::{
     given_up::GivenUp,
@@ -173,6 +173,10 @@ pub struct Record {
     pub ends: Vec<(u64, u64)>,
     /// The identities that a batch without rows has taken, since their own rows were too old.
     pub passed_over: BTreeSet<u64>,
+    /// How many of each batch's rows the table never kept, as later ones of it had their keys.
+    pub unkept_rows: BTreeMap<u64, u64>,
+    /// The batches to which statements have moved rows of each of its own.
+    pub rewrites: BTreeMap<BatchId, Vec<BatchId>>,
 }
 
 impl Record {
@@ -206,8 +210,8 @@ pub struct Saved {
     claims: BTreeMap<Source, u64>,
     /// See [`Record::last_statement`].
     last_statement: u64,
-    /// The batches that statements have written rows anew to, each with its snapshot.
-    rewritten: BTreeSet<(u64, BatchId)>,
+    /// The batches that statements have written rows anew to, each with its snapshot, by where those came from.
+    rewritten: BTreeMap<RowOrigin, BTreeSet<(u64, BatchId)>>,
 }
 
 impl Saved {
@@ -224,11 +228,13 @@ impl Saved {
         for identity in listed {
             let rows = identity.rows();
             let Identity { listed, digest, removed, .. } = identity;
-            let Listed { producer, seq, snapshot, .. } = listed;
+            let Listed { producer, seq, snapshot, rows: kept_rows, .. } = listed;
             let batch = BatchId { producer, seq };
             if batch.is_of_statement() {
                 saved.last_statement = saved.last_statement.max(snapshot);
-                saved.rewritten.extend(batch.origin().map(|_| (snapshot, batch)));
+                if let Some(origin) = batch.origin() {
+                    saved.rewritten.entry(origin).or_default().insert((snapshot, batch));
+                }
                 continue;
             }
             let ["load", label, hash, part] = batch.producer.split('~').collect::<Vec<_>>()[..]
@@ -257,6 +263,7 @@ impl Saved {
                 continue;
             }
             record.ends.push((snapshot, end));
+            record.unkept_rows.insert(seq, rows.saturating_sub(kept_rows));
             record.spans.insert(seq, Span { batch, end, digest, snapshot, is_removed: removed });
         }
         Ok(saved)
@@ -360,13 +367,28 @@ impl Saved {
     pub fn record(&self, source: &Source) -> Record {
         let record = self.files.get(source).cloned().unwrap_or_default();
         let claimed = self.claims.get(source).copied();
-        Record { last_statement: self.last_statement, claimed, ..record }
+        let rewrites = record.spans.values().map(|Span { batch, .. }| {
+            (batch.clone(), self.rewrites_of(batch).into_iter().map(|(_, it)| it).collect())
+        });
+        Record {
+            last_statement: self.last_statement,
+            claimed,
+            rewrites: rewrites.collect(),
+            ..record
+        }
+    }
+
+    /// Whether another file of its name has saved rows since this one last did.
+    pub fn has_later_namesake(&self, source: &Source) -> bool {
+        let last = |record: &Record| record.spans.values().map(|it| it.snapshot).max();
+        let own = self.files.get(source).and_then(last);
+        let mut others = self.files.iter().filter(|(other, _)| other.label == source.label);
+        own.is_some() && others.any(|(_, record)| last(record) > own)
     }
 
     /// Those to which a batch's rows have been moved, oldest first.
     pub fn rewrites_of(&self, batch: &BatchId) -> Vec<(u64, BatchId)> {
-        let origin = Some(batch.origin_of_its_rows());
-        self.rewritten.iter().filter(|(_, it)| it.origin() == origin).cloned().collect()
+        self.rewritten.get(&batch.origin_of_its_rows()).into_iter().flatten().cloned().collect()
     }
 
     pub fn record_mut(&mut self, source: &Source) -> &mut Record {

@@ -20,8 +20,7 @@ use super::{
     folders,
     parquet::{Parquet, require_whole},
     piece::Rows,
-    repeated_hour::RepeatedHours,
-    reread::Reread,
+    repeated_hour::{RepeatedHours, Reread, counted},
     text::Text,
 };
 use crate::connect::KnownTable;
@@ -134,20 +133,19 @@ impl Input {
         Ok(())
     }
 
-    /// Lets its order settle the hours that its zone repeats, if it has such a zone.
+    /// Lets its order or the flags settle the hours that a zone repeats.
     pub fn allow_repeated_hours(
         &mut self,
         args: &dialect::Args,
         table: &Arc<KnownTable>,
     ) -> Result<()> {
-        let times = &self.dialect.times;
-        let zone = times.zone().map(|(_, zone)| zone).filter(|it| it.to_fixed_offset().is_err());
-        if let Some(zone) = zone {
-            let file = Reread::of(&mut self.content, self.file.take(), args.content)?;
-            let hours =
-                RepeatedHours::new(zone.clone(), times.repeated_hour(), table.clone(), file);
-            self.dialect.repeated_hours.get_or_init(|| hours);
-        }
+        let file = match (&self.content, self.file.take()) {
+            (Content::Parquet(file), None) => Some((file.try_clone()?, 0)),
+            (_, file) => file,
+        };
+        let file = file.map(|(file, start)| Reread { file, start, args: args.content });
+        let hours = RepeatedHours::new(self.dialect.times.repeated(), table.clone(), file)?;
+        self.dialect.repeated_hours.get_or_init(|| hours);
         Ok(())
     }
 
@@ -183,20 +181,22 @@ impl Input {
 
     /// At least the rows of its first batch, which [`Self::rows`] gives again. The last may be cut short.
     pub fn opening_rows(&self) -> Result<Box<dyn Rows>> {
-        Ok(match &self.content {
+        let rows: Box<dyn Rows> = match &self.content {
             Content::Text { opening, .. } => {
                 Box::new(Text::new(Cursor::new(opening.clone()), self.dialect.clone())?)
             }
             Content::Parquet(file) => {
                 Box::new(Parquet::new(file, self.dialect.clone(), ProgressBar::hidden())?)
             }
-        })
+        };
+        Ok(counted(rows, self.dialect.times.repeated().repeated_hour))
     }
 
     /// The rows, and a bar that shows how far they have been read.
     pub fn rows(self) -> Result<(Box<dyn Rows>, ProgressBar)> {
         let progress = self.progress;
-        let rows = self.content.rows(self.dialect, progress.clone())?;
+        let first = self.dialect.times.repeated().repeated_hour;
+        let rows = counted(self.content.rows(self.dialect, progress.clone())?, first);
         let template = if progress.length().is_some() { BAR } else { "{spinner} {prefix} {msg}" };
         progress.set_style(ProgressStyle::with_template(template)?);
         progress.set_prefix(self.shown);

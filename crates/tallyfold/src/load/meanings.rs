@@ -1,4 +1,4 @@
-//! What the columns of a Parquet file mean, where only the Arrow schema in its footer says so.
+//! What the columns of a Parquet file mean, where only the notes in its footer say so.
 //!
 //! Parquet has no durations, no zones and no times in seconds. Arrow's writers store such values as bare
 //! numbers or in UTC, and note their types beside them.
@@ -15,6 +15,15 @@ use arrow::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use parquet::{arrow::ARROW_SCHEMA_META_KEY, file::metadata::FileMetaData};
 
+use super::dialect::Dialect;
+
+/// What a time in Parquet's old type INT96 is.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Int96 {
+    Utc,
+    Local,
+}
+
 /// In which a duration is saved.
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Unit {
@@ -30,6 +39,20 @@ pub fn noted_schema(metadata: &FileMetaData) -> Result<Schema> {
     let read =
         |note| -> Result<_> { Ok(try_schema_from_ipc_buffer(&BASE64_STANDARD.decode(note)?)?) };
     note.map_or(Ok(Schema::empty()), read).context("its Arrow schema is damaged")
+}
+
+/// The type of INT96 times that no Arrow schema explains. Spark's are instants, and others' may be either.
+pub fn int96_type(metadata: &FileMetaData, dialect: &Dialect) -> Result<DataType> {
+    let mut notes = metadata.key_value_metadata().into_iter().flatten();
+    let is_sparks = notes.any(|it| it.key.starts_with("org.apache.spark."));
+    let zone = match dialect.int96.or(is_sparks.then_some(Int96::Utc)) {
+        Some(Int96::Utc) => Some("+00:00".into()),
+        None if dialect.times.zone().is_some() => bail!(
+            "its INT96 times may be in UTC or in the --zone; say which with --int96 utc or --int96 local"
+        ),
+        _ => None,
+    };
+    Ok(DataType::Timestamp(TimeUnit::Nanosecond, zone))
 }
 
 /// The type of a column that Parquet stores as one type, and that Arrow's schema may note as another.

@@ -29,7 +29,6 @@ mod recognition;
 mod repeated_hour;
 mod repeated_keys;
 mod requests;
-mod reread;
 mod send;
 mod stub;
 mod text;
@@ -82,9 +81,12 @@ pub struct Args {
     /// Take a file as new, though one of its name had another first row
     #[arg(long)]
     another: bool,
-    /// Save rows that are old enough to have been loaded by a release before febcaf38, and to have expired
+    /// Save rows that are old enough to have been loaded by a release before 0.3, and to have expired
     #[arg(long)]
     never_loaded: bool,
+    /// Pass over batches that are refused because they may have expired under a shorter retention
+    #[arg(long)]
+    skip_expired: bool,
     /// How many batches are sent at once, unless they share a primary key or the table has a view that outlives its rows
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=MOST_JOBS as i64))]
     jobs: u8,
@@ -118,6 +120,7 @@ pub async fn run(mut args: Args) -> Result<()> {
         jobs: args.jobs.into(),
         alias: args.alias,
         may_share_names: args.another,
+        skips_expired: args.skip_expired,
         fetched: RefCell::default(),
         taken_without_folders: RefCell::default(),
     };
@@ -153,6 +156,7 @@ struct Loader {
     jobs: usize,
     alias: Option<String>,
     may_share_names: bool,
+    skips_expired: bool,
     /// What [`Self::first_row_of`] has found.
     fetched: RefCell<BTreeMap<BatchId, (Option<RecordBatch>, u64)>>,
     /// For each file that was loaded without its folders, the first row of the one that this run
@@ -170,7 +174,10 @@ impl Loader {
         let name = self.alias.as_deref().unwrap_or(&input.name);
         let first_row = self.as_first_loaded(&input, name, first_row, saved).await?;
         let source = self.identify(&input, name, &first_row, saved).await?;
-        if !saved.knows(&source) {
+        if saved.knows(&source) {
+            self.check_is_no_return(&input, &source, saved).await?;
+        } else {
+            totals::check_first_row(&input, &self.table.stored.spec)?;
             self.claim(&input, &source, &first_row, saved).await?;
         }
         let given = input.dialect.given_columns(&self.table.stored.spec);

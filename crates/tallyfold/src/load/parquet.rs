@@ -28,7 +28,7 @@ use super::{
         Dialect, INDEX, column_named,
         sample::{Cell, SampledColumn},
     },
-    meanings::{as_meant, meant_type, noted_schema},
+    meanings::{as_meant, int96_type, meant_type, noted_schema},
     piece::{Piece, Rows, arrow_stream},
 };
 
@@ -91,9 +91,12 @@ pub fn schema(file: &File, dialect: &Dialect) -> Result<Schema> {
     for ((field, stored), name) in columns {
         let Some(name) = name else { continue };
         let is_uuid = stored.get_basic_info().logical_type_ref() == Some(&LogicalType::Uuid);
+        let is_int96 = stored.is_primitive() && stored.get_physical_type() == Type::INT96;
         let stored = if is_uuid { &DataType::Utf8 } else { field.data_type() };
-        let meant =
-            meant_type(stored, noted.field_with_name(field.name()).ok(), dialect.duration_unit);
+        let meant = match noted.field_with_name(field.name()).ok() {
+            None if is_int96 => int96_type(opened.metadata().file_metadata(), dialect),
+            noted => meant_type(stored, noted, dialect.duration_unit),
+        };
         fields.push(Field::new(name, meant.with_context(|| format!("column {name:?}"))?, true));
     }
     Ok(Schema::new(fields))
@@ -272,6 +275,7 @@ impl Rows for Parquet {
             header_bytes: 0,
             last_row_at: 0,
             empty_row: None,
+            turn: None,
         })
     }
 }

@@ -5,8 +5,12 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use anyhow::{Result, anyhow, bail, ensure};
-use arrow::{array::RecordBatch, datatypes::Schema, ipc::writer::StreamWriter};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    datatypes::Schema,
+    ipc::writer::StreamWriter,
+};
 use bytes::Bytes;
 use tallyfold_ingest::Format;
 use tallyfold_model::TableSpec;
@@ -14,7 +18,7 @@ use tallyfold_sql::Planner;
 
 use super::{
     dialect::{Dialect, may_differ_from_batch},
-    repeated_hour::HourAt,
+    repeated_hour::{HourAt, Turn},
 };
 
 const UNPACKED_BYTES: usize = 256 << 20;
@@ -53,6 +57,8 @@ pub struct Piece {
     pub last_row_at: usize,
     /// The line of the first row that has nothing but delimiters.
     pub empty_row: Option<u64>,
+    /// Set if `--repeated-hour` has its rows counted.
+    pub turn: Option<Turn>,
 }
 
 /// Rows that fit the table.
@@ -62,6 +68,8 @@ pub struct Batch {
     /// Such as `lines 2 to 900`.
     pub place: String,
     pub values: RecordBatch,
+    /// The fields that are not loaded, as text, if they could show a row to be a total.
+    pub left_out: Vec<ArrayRef>,
     /// As for a [`Piece`].
     lines: Vec<u64>,
     /// The length of its last line, if that lacks its line break.
@@ -85,6 +93,7 @@ impl Batch {
                 rows,
                 place: self.place.clone(),
                 values,
+                left_out: self.left_out.iter().map(|it| it.slice(first, count)).collect(),
                 lines,
                 open_bytes,
                 piece_bytes: self.piece_bytes,
@@ -153,6 +162,7 @@ impl Piece {
             rows: self.rows.clone(),
             place,
             values,
+            left_out: self.dialect.left_out_of(&self.body[self.header_bytes..]),
             open_bytes,
             piece_bytes: self.body.len(),
             lines: self.lines.clone(),
@@ -160,10 +170,14 @@ impl Piece {
     }
 
     pub fn read(&self, table: &TableSpec) -> Result<RecordBatch> {
-        self.read_with(table, &|place, column| match self.dialect.repeated_hours.get() {
-            Some(hours) => hours.hour_at(&self.dialect, place, column),
-            None => Ok(None),
-        })
+        let values = self.read_with(table, &|place, column, zone| {
+            let hours = self.dialect.repeated_hours.get().context("its table is not known")?;
+            hours.hour_at(self, place, column, zone)
+        })?;
+        if let Some(turn) = &self.turn {
+            turn.pass(self);
+        }
+        Ok(values)
     }
 
     pub fn read_with(&self, table: &TableSpec, hour_at: HourAt) -> Result<RecordBatch> {
@@ -203,7 +217,7 @@ impl Piece {
         ))
     }
 
-    fn unit(&self) -> &'static str {
+    pub fn unit(&self) -> &'static str {
         if self.format == Format::Arrow { "row" } else { "line" }
     }
 }

@@ -107,6 +107,35 @@ impl Loader {
         Ok(())
     }
 
+    /// Fails if a pipe has the rows of an earlier one, which a later one may have replaced. It may be a
+    /// repeat, or set them back.
+    pub(super) async fn check_is_no_return(
+        &self,
+        input: &Input,
+        source: &Source,
+        saved: &Saved,
+    ) -> Result<()> {
+        let is_pipe = input.name == input::STDIN && self.alias.is_none();
+        if !is_pipe || self.table.key.is_none() || !saved.has_later_namesake(source) {
+            return Ok(());
+        }
+        let Ok(row) = self.given_first_row(input) else { return Ok(()) };
+        let why = "the table no longer has its first row, and it begins like";
+        ensure!(self.has_row(&row).await?, in_doubt(why, source));
+        Ok(())
+    }
+
+    /// A file's first row, without the columns that it leaves to the defaults of their day.
+    fn given_first_row(&self, input: &Input) -> Result<RecordBatch> {
+        let (spec, mut rows) = (&self.table.spec, input.opening_rows()?);
+        rows.advance()?;
+        let row = rows.take(0..1)?.read(spec)?;
+        Ok(input
+            .dialect
+            .given_columns(spec)
+            .map_or(Ok(row.clone()), |given| row.project(&given))?)
+    }
+
     /// Claims a new file, and compares it with those that others have begun since `before`.
     pub(super) async fn claim(
         &self,
@@ -178,13 +207,7 @@ impl Loader {
         line: &str,
         firsts: &[(&Source, Option<&Span>)],
     ) -> Result<()> {
-        let spec = &self.table.spec;
-        let mut rows = input.opening_rows()?;
-        rows.advance()?;
-        let row = rows.take(0..1)?.read(spec)?;
-        // What the file leaves out has the default of its day.
-        let given = input.dialect.given_columns(spec);
-        let row = given.map_or(Ok(row.clone()), |given| row.project(&given))?;
+        let row = self.given_first_row(input)?;
         for (other, span) in firsts {
             let lacks_rows = || {
                 let why = "its line has no end, and it may have been cut from an expired or deleted row of";

@@ -42,7 +42,7 @@ pub struct Load<'a> {
     /// Until the end, when it says how many of the new rows have only replaced others of the file.
     keys: RefCell<Option<RepeatedKeys>>,
     replacing_rows: Cell<u64>,
-    /// Those of batches that have been retracted or truncated since they were loaded.
+    /// Those that have been deleted, retracted or truncated since they were loaded.
     removed_rows: Cell<u64>,
     /// Those that lie beyond the table's retention.
     expired_rows: Cell<u64>,
@@ -317,7 +317,17 @@ impl<'a> Load<'a> {
                     }
                     _ => &self.new_rows,
                 };
-                self.tally(tally, count.saturating_sub(expired_rows));
+                let unexpired = count.saturating_sub(expired_rows);
+                let mut present = unexpired;
+                if known.is_some()
+                    && std::ptr::eq(tally, &self.old_rows)
+                    && let Some(left) = self.loader.count_left(&batch, &self.known).await?
+                {
+                    let unkept = self.known.unkept_rows.get(&rows.start).unwrap_or(&0);
+                    present = present.min(left + unkept);
+                }
+                self.tally(&self.removed_rows, unexpired - present);
+                self.tally(tally, present);
                 if let Some(keys) =
                     self.keys.borrow().as_ref().filter(|_| !(duplicate && is_removed))
                 {
@@ -328,10 +338,18 @@ impl<'a> Load<'a> {
             // Its rows lie within the retention. They are too old only if they came before that grew.
             Err(failure)
                 if is_refusal_for(&failure, Reason::MayRepeatExpired)
-                    && !(is_refusal(&failure, Code::Expired)
-                        && self.is_of_earlier_load(&ready.batch)) =>
+                    && !is_refusal(&failure, Code::Expired) =>
             {
                 bail!("{place} cannot be saved: {failure}");
+            }
+            Err(failure)
+                if is_refusal_for(&failure, Reason::MayRepeatExpired)
+                    && !self.loader.skips_expired
+                    && !self.is_of_earlier_load(&ready.batch) =>
+            {
+                bail!(
+                    "{place} cannot be saved: {failure}\nIf they were loaded before, add --skip-expired."
+                );
             }
             Err(failure) if is_refusal(&failure, Code::Expired) => {
                 // A run of an earlier release reaches over a former place, and must collide with this one.
@@ -364,11 +382,15 @@ impl<'a> Load<'a> {
         let is_lowered = |it: &Alteration| {
             it.former_retention.is_some() && it.watermark == RetentionWatermark::default()
         };
+        // A restored table begins with the watermark of a retention that it no longer has, and with the
+        // marks of refused loads too. So the retention of that time must itself have been too short.
+        let now = jiff::Timestamp::now().as_microsecond();
+        let was_too_short = |kept| RetentionWatermark::at(now, kept).is_above(times);
         let mut alterations = history.alterations.iter();
-        let expired = alterations.find(|it| it.watermark.is_above(times) || is_lowered(it));
-        // A restored table's rows had expired by its first alteration, which gave it its name.
-        let expired = expired.or(history.alterations.first());
-        expired.is_some_and(|it| rows.end <= self.known.rows_reached_by(it.snapshot.0))
+        alterations.find(|it| it.watermark.is_above(times) || is_lowered(it)).is_some_and(|it| {
+            it.former_retention.is_some_and(was_too_short)
+                && rows.end <= self.known.rows_reached_by(it.snapshot.0)
+        })
     }
 
     /// That of a batch which the table does not list.

@@ -183,6 +183,7 @@ impl<R: BufRead + Send> Rows for Text<R> {
             header_bytes: self.header.len(),
             last_row_at: self.last_row_at,
             empty_row: self.empty_row.take(),
+            turn: None,
         })
     }
 }

@@ -1,16 +1,17 @@
-//! A line of totals below a table, which fits its columns and would double their sums.
+//! A line of totals below or above a table, which fits its columns and would double their sums.
 //!
 //! In a small file a reading may be the sum of those above it by chance, as in 1, 2, 3. So a sum counts
 //! only if it is too long or too exact for that, or if its row is labelled or lacks what the others have.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch},
-    compute::cast,
+    array::{Array, ArrayRef, AsArray},
+    compute::{cast, concat},
     datatypes::{DataType, Float64Type},
 };
+use tallyfold_model::TableSpec;
 
-use super::piece::Batch;
+use super::{cutter::Filling, input::Input, piece::Batch};
 
 /// A text that begins like one of these may label a total.
 const LABEL_STEMS: [&str; 8] =
@@ -67,20 +68,48 @@ struct Sum {
     is_largest: bool,
 }
 
+/// Fails if a new file's first row would be taken for a total if it stood below the others. Of a long file
+/// only the first batch is seen, so there it is enough that it exceeds their sum.
+pub fn check_first_row(input: &Input, table: &TableSpec) -> Result<()> {
+    if !input.dialect.may_have_totals {
+        return Ok(());
+    }
+    let (mut rows, mut filling) = (input.opening_rows()?, Filling::new(table.columns.len()));
+    let (mut count, mut is_long) = (0, false);
+    while !is_long && let Some(bytes) = rows.advance()? {
+        (count, is_long) = (count + 1, filling.is_filled_by(bytes));
+    }
+    // The load itself names a row that does not fit.
+    let Ok(batch) = rows.take(0..count as u64)?.check(table) else { return Ok(()) };
+    let moved = |it: &ArrayRef| concat(&[&it.slice(1, count - 1), &it.slice(0, 1)]);
+    let columns = columns_of(&batch).iter().map(moved).collect::<Result<Vec<_>, _>>()?;
+    let mut totals = Totals::default();
+    let mut sums = totals.add(&columns, true, is_long)?;
+    sums.retain(|it| it.row + 1 == count);
+    ensure!(
+        sums.is_empty() || !totals.is_total(&columns, &sums),
+        "{} looks like a total of the rows below it, and would be counted with them. Remove it, or add \
+         --keep-totals if it is a reading",
+        batch.place_of(1)
+    );
+    Ok(())
+}
+
+/// All fields of a batch's rows. Those that are left out stand first, as labels do.
+fn columns_of(batch: &Batch) -> Vec<ArrayRef> {
+    [&batch.left_out, batch.values.columns()].concat()
+}
+
 impl Totals {
     /// Takes a file's batches in their order. Fails at a total in one that is not saved yet.
     pub fn check(&mut self, batch: &Batch, is_saved: bool) -> Result<()> {
-        let Batch { values, rows, .. } = batch;
-        self.0.resize(self.0.len().max(values.num_columns()), Above::default());
-        for (array, above) in values.columns().iter().zip(&mut self.0) {
-            if rows.start == 0 && array.len() > 1 && array.data_type().is_temporal() {
-                above.first_time = Some(array.slice(0, 1)).filter(|it| *it != array.slice(1, 1));
-            }
-        }
-        let sums = self.add(values)?;
+        let (values, is_first) = (&columns_of(batch), batch.rows.start == 0);
+        let sums = self.add(values, is_first, false)?;
         let mut by_row = sums.chunk_by(|one, next| one.row == next.row);
         let total = by_row.find(|it| self.is_total(values, it)).map(|it| it[0].row);
-        if let Some(row) = total.or_else(|| self.labelled_end(batch)).filter(|_| !is_saved) {
+        if let Some(row) =
+            total.or_else(|| self.labelled_end(values, is_first)).filter(|_| !is_saved)
+        {
             bail!(
                 "{} looks like a total of other rows, and would be counted with them. Remove it, say \
                  with --skip-last-lines how many lines stand below the table, or add --keep-totals if \
@@ -88,7 +117,7 @@ impl Totals {
                 batch.place_of(row as u64 + 1)
             );
         }
-        for (array, above) in values.columns().iter().zip(&mut self.0) {
+        for (array, above) in values.iter().zip(&mut self.0) {
             let last = array.len().min(LABELLED_ROWS);
             above.has_null |= array.null_count() > 0;
             above.has_label |=
@@ -97,10 +126,16 @@ impl Totals {
         Ok(())
     }
 
-    /// Adds up some rows, and gives the sums among them in their order.
-    fn add(&mut self, values: &RecordBatch) -> Result<Vec<Sum>> {
+    /// Adds up some rows, and gives the sums among them in their order. If rows `are_missing`, the last may be larger.
+    fn add(&mut self, values: &[ArrayRef], is_first: bool, are_missing: bool) -> Result<Vec<Sum>> {
+        self.0.resize(self.0.len().max(values.len()), Above::default());
+        for (array, above) in values.iter().zip(&mut self.0) {
+            if is_first && array.len() > 1 && array.data_type().is_temporal() {
+                above.first_time = Some(array.slice(0, 1)).filter(|it| *it != array.slice(1, 1));
+            }
+        }
         let mut sums = Vec::new();
-        let columns = values.columns().iter().zip(&mut self.0).enumerate();
+        let columns = values.iter().zip(&mut self.0).enumerate();
         for (column, (array, above)) in columns.filter(|(_, (it, _))| it.data_type().is_numeric()) {
             let numbers = cast(array, &DataType::Float64)?;
             for (row, value) in numbers.as_primitive::<Float64Type>().iter().enumerate() {
@@ -108,7 +143,9 @@ impl Totals {
                 let is_largest = value.abs() > above.largest;
                 // Where signs are mixed a total need not be the largest, but many rows are sums by chance.
                 if is_largest || row + 1 == array.len() {
-                    let (error, terms) = (((above.sum - value) / value).abs(), above.terms);
+                    let (error, terms) = ((above.sum - value) / value, above.terms);
+                    let may_have_rest = are_missing && is_largest && (-1.0..0.0).contains(&error);
+                    let error = if may_have_rest { 0.0 } else { error.abs() };
                     let sum = Sum { row, column, value, terms, error, is_largest };
                     sums.extend((error <= 0.01).then_some(sum));
                     above.largest = above.largest.max(value.abs());
@@ -122,9 +159,9 @@ impl Totals {
     }
 
     /// Whether the row that has these sums is no reading.
-    fn is_total(&self, values: &RecordBatch, sums: &[Sum]) -> bool {
-        let (row, columns) = (sums[0].row, values.columns().iter().zip(&self.0));
-        let is_last = row + 1 == values.num_rows();
+    fn is_total(&self, values: &[ArrayRef], sums: &[Sum]) -> bool {
+        let (row, columns) = (sums[0].row, values.iter().zip(&self.0));
+        let is_last = row + 1 == values[0].len();
         // In a column of registers or tariffs, earlier rows have such a word too.
         let is_labelled = columns
             .clone()
@@ -149,12 +186,12 @@ impl Totals {
     }
 
     /// A row that is called a total or a mean, in a table of numbers where only its first row or a footer is.
-    fn labelled_end(&self, Batch { values, rows, .. }: &Batch) -> Option<usize> {
+    fn labelled_end(&self, values: &[ArrayRef], is_first: bool) -> Option<usize> {
         let has_numbers = self.0.iter().any(|it| it.terms >= 2);
-        let count = values.num_rows();
+        let count = values[0].len();
         let footer = count.saturating_sub((count / 2).clamp(1, LONGEST_FOOTER_ROWS))..count;
-        let ends = [0..count.min(usize::from(rows.start == 0)), footer];
-        let columns = values.columns().iter().zip(&self.0);
+        let ends = [0..count.min(usize::from(is_first)), footer];
+        let columns = values.iter().zip(&self.0);
         columns.filter(|(_, above)| has_numbers && !above.has_label).find_map(|(array, _)| {
             let texts = array.as_string_opt::<i32>()?;
             ends.iter().find_map(|end| {

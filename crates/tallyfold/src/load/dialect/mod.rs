@@ -69,6 +69,9 @@ pub struct Args {
     /// The unit in which Parquet's durations are saved [default: refuse them]
     #[arg(long, value_enum, value_name = "UNIT")]
     duration_unit: Option<meanings::Unit>,
+    /// Whether Parquet's INT96 times are in UTC or in the --zone [default: by its footer, or refuse them]
+    #[arg(long, value_enum, value_name = "WHICH")]
+    int96: Option<meanings::Int96>,
     /// A word that means NULL in any column; may be repeated. Outside text, NULL, None, NA, N/A,
     /// #N/A, ? and \N always do
     #[arg(long = "null", value_name = "WORD", allow_hyphen_values = true)]
@@ -107,10 +110,11 @@ pub struct Dialect {
     /// Whether a Parquet file has times that its types do not [settle](typed).
     pub has_open_times: bool,
     pub duration_unit: Option<meanings::Unit>,
+    pub int96: Option<meanings::Int96>,
     pub numbers: Numbers,
     units: Vec<String>,
     pub times: Times,
-    /// Set if its zone repeats hours, once its table is known.
+    /// Set once its table is known.
     pub repeated_hours: OnceLock<RepeatedHours>,
     /// Whether a row may be a line of totals, as it is CSV and no flag says that it has none.
     pub may_have_totals: bool,
@@ -137,6 +141,7 @@ impl Dialect {
             guessed_numbers,
             units,
             duration_unit,
+            int96: args.int96,
             choice: args.choice.clone(),
             ..Self::default()
         };
@@ -275,13 +280,15 @@ impl Dialect {
     /// A folder's value as a batch spells it. The programs that make such folders write them as a batch
     /// does, whatever their files have, so only other values go by the file's marks, formats and words.
     fn respell_folder(&self, value: &str, to: Field) -> Result<Option<String>> {
+        let first = self.times.repeated().repeated_hour;
+        let hour = &|_: &_| first.context("say with --repeated-hour which is meant");
         Ok(match to.column_type.arrow() {
             _ if to.is_text() => Some(value.into()),
-            kind if kind.is_temporal() && parse_timestamp(value).is_some() => Some(
-                self.times.in_zone(value, value.into(), None, to.column_type, &|| Ok(None))?.into(),
-            ),
+            kind if kind.is_temporal() && parse_timestamp(value).is_some() => {
+                Some(self.times.in_zone(value, value.into(), None, to.column_type, hour)?.into())
+            }
             kind if !kind.is_temporal() && value.parse::<f64>().is_ok() => Some(value.into()),
-            _ => self.respell(value, to, &|| Ok(None))?.map(String::from),
+            _ => self.respell(value, to, hour)?.map(String::from),
         })
     }
 
@@ -321,23 +328,24 @@ impl Dialect {
 }
 
 /// Whether some rows may have a value that a batch would take, and that means something else in a file:
-/// a time like `UTC+2`, a span that ends after noon, or a spreadsheet's guard.
+/// a time like `UTC+2` or in a named zone, a span, or a spreadsheet's guard.
 pub fn may_differ_from_batch(rows: &[u8]) -> bool {
     // Without a branch for each byte, the compiler tests many at once.
-    let has_suspect = |text: &[u8]| {
-        let from = |start: usize| text.get(start..).unwrap_or_default();
-        let windows = from(0).iter().zip(from(1)).zip(from(2)).zip(from(3));
-        windows.fold(false, |any, (((&one, &two), &three), &four)| {
-            let is_digit = |byte: u8| byte.wrapping_sub(b'0') < 10;
-            let is_letter = (one | 0x20).wrapping_sub(b'a') < 26;
-            let is_late = (two == b'1') & (three >= b'3') | (two == b'2');
-            any | is_letter & ((two == b'+') | (two == b'-')) & is_digit(three)
-                | (one == b'-') & is_late & (four == b':')
-                | (one == b'=') & (two == b'"')
-                | (one == b'\'') & is_digit(two)
-        })
-    };
-    has_suspect(rows) || has_suspect(&[&rows[rows.len().saturating_sub(3)..], b"\n"].concat())
+    let from = |start: usize| rows.get(start..).unwrap_or_default();
+    // These find `08:00-` and `-09:00:`, but not the `00:00-` of a time with seconds and an offset.
+    let thirds = from(0).iter().zip(from(3)).zip(from(6));
+    let has_span = thirds.fold(false, |any, ((&one, &four), &seven)| {
+        any | (four == b':') & ((one != b':') & (seven == b'-') | (one == b'-') & (seven == b':'))
+    });
+    let windows = from(0).iter().zip(from(1)).zip(from(2));
+    windows.fold(has_span, |any, ((&one, &two), &three)| {
+        let is_digit = |byte: u8| byte.wrapping_sub(b'0') < 10;
+        let is_letter = (one | 0x20).wrapping_sub(b'a') < 26;
+        any | is_letter & ((two == b'+') | (two == b'-')) & is_digit(three)
+            | is_letter & (two == b'/') & (three.wrapping_sub(b'A') < 26)
+            | (one == b'=') & (two == b'"')
+            | (one == b'\'') & is_digit(two)
+    })
 }
 
 /// The sampled columns of some types. If there is no table yet, they are those that look so.
@@ -392,7 +400,7 @@ pub fn column_named<'a>(table: &'a TableSpec, name: &str) -> Option<&'a Column> 
     position_of(table, name).map(|at| &table.columns[at])
 }
 
-fn position_of(table: &TableSpec, name: &str) -> Option<usize> {
+pub fn position_of(table: &TableSpec, name: &str) -> Option<usize> {
     let named = |name: &str| table.columns.iter().position(|column| column.name == name);
     named(name).or_else(|| named(&name.to_lowercase()))
 }

@@ -3,9 +3,10 @@
 //! Every row stays in its line, so that the check of the batch names the right one. What cannot be
 //! made sense of is passed on for that check to refuse.
 
-use std::{borrow::Cow, fmt};
+use std::{borrow::Cow, fmt, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use arrow::array::{ArrayRef, StringBuilder};
 use serde::{
     Deserializer,
     de::{MapAccess, Visitor},
@@ -92,13 +93,32 @@ impl Dialect {
                 let place = || format!("line {line}: column {:?}", to.name);
                 let text =
                     column.text(field, |it| self.is_given_as_null(it)).with_context(place)?;
-                let respell = |it| self.respell(it, to, &|| hour_at(line, to.name));
+                let respell = |it| self.respell(it, to, &|zone| hour_at(line, to.name, zone));
                 let value = text.as_deref().map_or(Ok(None), respell);
                 push_field(&mut batch, value.with_context(place)?.as_deref());
             }
             self.folder_columns().for_each(|it| push_field(&mut batch, it.spelled.as_deref()));
             end_row(&mut batch);
         }
+    }
+
+    /// The fields of some sound rows that are not loaded, by their columns, if a row may be a total.
+    pub fn left_out_of(&self, rows: &[u8]) -> Vec<ArrayRef> {
+        let is_loaded = |at| self.columns.iter().any(|it| it.field == at || it.clock == Some(at));
+        let unloaded =
+            (0..self.layout.names.len()).filter(|&at| self.may_have_totals && !is_loaded(at));
+        let mut columns = Vec::from_iter(unloaded.map(|at| (at, StringBuilder::new())));
+        let mut reader = CsvRecords::new(rows, self.layout.delimiter, self.layout.skips_spaces);
+        let (mut start, mut fields) = (0, Vec::new());
+        while !columns.is_empty() && reader.read(&mut fields).unwrap_or(false) {
+            if !self.skips(&rows[start..reader.bytes_read()]) {
+                for (at, texts) in &mut columns {
+                    texts.append_option(fields.get(*at).and_then(Option::as_deref));
+                }
+            }
+            start = reader.bytes_read();
+        }
+        columns.into_iter().map(|(_, mut texts)| Arc::new(texts.finish()) as ArrayRef).collect()
     }
 
     /// Lines of NDJSON that begin in `first_line` of the file.
@@ -119,8 +139,9 @@ impl Dialect {
             for (name, value) in
                 self.chosen_members(members).with_context(|| format!("line {line}"))?
             {
-                let value =
-                    self.respell_json(&value, Field::of(table, &name), &|| hour_at(line, &name));
+                let value = self.respell_json(&value, Field::of(table, &name), &|zone| {
+                    hour_at(line, &name, zone)
+                });
                 let value = value.with_context(|| format!("line {line}: column {name:?}"))?;
                 written.push(format!("{}:{value}", json!(name)));
             }

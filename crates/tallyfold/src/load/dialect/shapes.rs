@@ -1,6 +1,8 @@
 //! What looks like a date, a time of day or an amount, in a spelling that is not read without a flag.
 //! As text it would sort wrongly, so no table is made of it unasked.
 
+use std::collections::BTreeSet;
+
 use super::numbers::may_be_number;
 
 /// How the months begin in English, German, French, Dutch, Italian, Spanish and Portuguese.
@@ -10,10 +12,13 @@ const MONTHS: &str = "jan jän gen ene feb fév fev mar mär mrt maa apr avr abr
 const UNITS: &str =
     "wh kwh mwh gwh w kw mw kva kvah kvar kvarh m3 m³ gj mj °c °f % € $ £ ¥ eur usd gbp chf";
 
+pub const DATE_ADVICE: &str =
+    "a date. Say how it is written with --time-format, such as '%m/%d/%y %H:%M'";
+
 /// What a word looks like, and the flag that says how to read it.
 pub fn advice_for(word: &str, column: &str) -> Option<String> {
     if is_date(word) {
-        Some("a date. Say how it is written with --time-format, such as '%m/%d/%y %H:%M'".into())
+        Some(DATE_ADVICE.into())
     } else if is_unsorted_clock(word) {
         Some(format!("a time of day. If it is one, add --type '{column}=TIME'"))
     } else if let Some(unit) = unit_of(word) {
@@ -25,6 +30,22 @@ pub fn advice_for(word: &str, column: &str) -> Option<String> {
 
 /// A month and a year, or with a day in any order. A weekday and a time of day may stand beside them.
 pub fn is_date(word: &str) -> bool {
+    has_shape_of_date(word, false)
+}
+
+/// Whether a word such as `10:00` or `1.8.10`, which needs no [advice](advice_for), is like others that do.
+pub fn may_be_date_or_clock(word: &str) -> bool {
+    has_shape_of_date(word, true) || is_clock(word)
+}
+
+/// Whether words such as `1.8.10` are a week or more of one year's days. Versions differ at their ends.
+pub fn are_days<'a>(words: impl Iterator<Item = &'a str>) -> bool {
+    let words = BTreeSet::from_iter(words);
+    let years = BTreeSet::from_iter(words.iter().map(|it| it.rsplit(['.', '-']).next()));
+    words.len() >= 7 * years.len() && words.iter().all(|it| has_shape_of_date(it, true))
+}
+
+fn has_shape_of_date(word: &str, may_be_version: bool) -> bool {
     let is_letter = |it: char| it.is_alphabetic() && !"年月日".contains(it);
     let is_month = |part: &&str| {
         let part = part.to_lowercase();
@@ -70,7 +91,8 @@ pub fn is_date(word: &str) -> bool {
             let is_full =
                 numbers.iter().all(|it| it.len() == 2) || numbers.iter().any(|it| it.len() == 4);
             let is_plain = names.count() == 0 || !clocks.is_empty() || date.contains(' ');
-            fits && is_plain && (is_full || date.contains('/') || !clocks.is_empty())
+            fits && is_plain
+                && (is_full || may_be_version || date.contains('/') || !clocks.is_empty())
         }
         _ => false,
     }
@@ -79,9 +101,12 @@ pub fn is_date(word: &str) -> bool {
 /// A time such as `9:15` or `01:00 PM`. With two digits for each of 24 hours, text sorts as time does.
 fn is_unsorted_clock(word: &str) -> bool {
     let clock = word.trim_end_matches(['A', 'P', 'M', 'a', 'p', 'm']).trim_end();
-    let has_shape = clock.split(':').skip(1).all(|it| it.len() == 2);
-    let is_clock = has_shape && tallyfold_model::time::parse_clock(clock).is_some();
-    is_clock && (clock.len() < word.len() || clock.find(':') == Some(1))
+    is_clock(clock) && (clock.len() < word.len() || clock.find(':') == Some(1))
+}
+
+fn is_clock(word: &str) -> bool {
+    word.split(':').skip(1).all(|it| it.len() == 2)
+        && tallyfold_model::time::parse_clock(word).is_some()
 }
 
 /// What stands before or after the number in an amount such as `9,25 kWh` or `€12`.

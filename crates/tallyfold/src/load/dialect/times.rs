@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, collections::BTreeMap, fmt::Display};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::{
     SignedDuration, Timestamp,
     civil::DateTime,
@@ -19,7 +19,7 @@ use super::{
     sample::SampledColumn,
     spans::{Dash, Span, dash_of},
 };
-use crate::load::repeated_hour::Hour;
+use crate::load::repeated_hour::{self, Hour};
 
 /// The dates that need no flag, provided that only one of these fits all of a file's opening.
 /// `2024.1.2` is not among them, since versions are written so too.
@@ -36,6 +36,7 @@ const DATE_FORMATS: [&str; 10] = [
     "%b %d, %Y",
 ];
 const TWELVE_HOUR_FORMATS: [&str; 4] = ["%I:%M:%S%.f %p", "%I:%M %p", "%I:%M:%S%.f%p", "%I:%M%p"];
+const UTC_NAMES: [&str; 4] = ["Z", "UT", "UTC", "GMT"];
 const EPOCH_MILLISECONDS: &str = "epoch-ms";
 
 #[derive(Clone, Default, clap::Args)]
@@ -48,11 +49,9 @@ pub struct Args {
     /// The zone of the times that name none, such as Europe/Berlin or +01:00 [default: UTC]
     #[arg(long, value_parser = zone_named, allow_hyphen_values = true)]
     zone: Option<(String, TimeZone)>,
-    /// Where the rows' order does not settle a time that the zone's clocks show twice: the hour of a
-    /// series' first row with that time. Its second is in the other [default: refuse it]
-    #[arg(long, value_enum, value_name = "WHICH")]
-    repeated_hour: Option<Hour>,
-    /// What follows the dash in times like 08:00-09:00 [default: by their column, or refuse them]
+    #[command(flatten)]
+    repeated: repeated_hour::Args,
+    /// What follows the dash in times like 08:00-09:00 [default: refuse them if both fit]
     #[arg(long, value_enum, value_name = "WHAT")]
     after_dash: Option<Dash>,
     /// On which side of Greenwich a time that ends like UTC+2 is: east as for Java, JavaScript and
@@ -75,8 +74,8 @@ fn zone_named(name: &str) -> Result<(String, TimeZone)> {
     Ok((name.into(), DateTimeParser::new().parse_time_zone(name)?))
 }
 
-/// Says which of two hours a repeated time is in, if that is settled.
-pub type WhichHour<'a> = &'a dyn Fn() -> Result<Option<Hour>>;
+/// Says which of the two hours a time is in, which a zone's clocks show twice.
+pub type WhichHour<'a> = &'a dyn Fn(&TimeZone) -> Result<Hour>;
 
 /// How one file's dates and times are read.
 #[derive(Default)]
@@ -84,8 +83,8 @@ pub struct Times {
     args: Args,
     /// Whether its opening has a date in one of [`DATE_FORMATS`].
     has_other_dates: bool,
-    /// The columns that have spans, or `None` for one that may.
-    dashes: BTreeMap<String, Option<Dash>>,
+    /// What follows the dashes of each column that shows it.
+    dashes: BTreeMap<String, Dash>,
 }
 
 impl Times {
@@ -94,8 +93,8 @@ impl Times {
         let words = columns.iter().flat_map(|column| column.words());
         let dates = Vec::from_iter(words.filter(|word| date_formats_of(word).next().is_some()));
         let fits = |format: &&str| dates.iter().all(|word| reformat(word, format).is_some());
-        let dashes = columns.iter().map(|it| (it.name.clone(), dash_of(it.words())));
-        let dashes = dashes.filter(|(_, dash)| *dash != Some(Dash::Offset)).collect();
+        let dashes = columns.iter().filter_map(|it| Some((it.name.clone(), dash_of(it.words())?)));
+        let dashes = dashes.collect();
         let mut args = args.clone();
         // Such a format reads what follows the dash itself.
         if args.formats.iter().any(|it| it.contains('z') || it.matches("%H").count() > 1) {
@@ -111,8 +110,8 @@ impl Times {
 
     pub fn overrides_batches(&self) -> bool {
         let Args { formats, zone, after_dash, .. } = &self.args;
-        let may_have_spans = after_dash.map_or(!self.dashes.is_empty(), |it| it == Dash::End);
-        !formats.is_empty() || zone.is_some() || self.has_other_dates || may_have_spans
+        let has_spans = after_dash.iter().chain(self.dashes.values()).any(|&it| it == Dash::End);
+        !formats.is_empty() || zone.is_some() || self.has_other_dates || has_spans
     }
 
     /// That of `--zone`, with its name.
@@ -120,8 +119,8 @@ impl Times {
         self.args.zone.as_ref()
     }
 
-    pub fn repeated_hour(&self) -> Option<Hour> {
-        self.args.repeated_hour
+    pub fn repeated(&self) -> &repeated_hour::Args {
+        &self.args.repeated
     }
 
     pub fn has_format_for(&self, word: &str) -> bool {
@@ -132,7 +131,7 @@ impl Times {
     pub fn traits(&self) -> impl Iterator<Item = String> {
         let zone = self.args.zone.iter().map(|(name, _)| format!("zone {name}"));
         let spans =
-            self.dashes.iter().filter(|(_, it)| self.args.after_dash.or(**it) == Some(Dash::End));
+            self.dashes.iter().filter(|(_, it)| self.args.after_dash.unwrap_or(**it) == Dash::End);
         let spans = spans.map(|(name, _)| format!("{name:?} by the starts of its spans"));
         self.args
             .formats
@@ -148,16 +147,17 @@ impl Times {
         let mut formats = self.args.formats.iter().map(String::as_str).chain(usual);
         let clock = formats.find_map(|format| {
             let parts = BrokenDownTime::parse(format, word).ok()?;
-            parts.to_time().ok().filter(|_| parts.hour().is_some() && parts.day().is_none())
+            clock_of(&parts, format, word)
+                .filter(|_| parts.hour().is_some() && parts.day().is_none())
         });
-        clock.map_or(word.into(), |clock| clock.to_string().into())
+        clock.map_or(word.into(), Cow::Owned)
     }
 
     /// The start of a span, or else the word itself.
     fn without_end<'a>(&self, word: &'a str, column: &str) -> Result<&'a str> {
         let Some(span) = Span::of(word) else { return Ok(word) };
-        let by_itself = (!span.is_no_offset).then_some(Dash::Offset);
-        match self.args.after_dash.or(self.dashes.get(column).copied().unwrap_or(by_itself)) {
+        let shown = self.dashes.get(column).filter(|&&it| it == Dash::End || !span.is_no_offset);
+        match self.args.after_dash.or(shown.copied()) {
             Some(Dash::End) => Ok(span.start),
             Some(Dash::Offset) => Ok(word),
             None => bail!(
@@ -185,9 +185,12 @@ impl Times {
                 bail!("the file's other dates do not show how {word:?} is meant; add {flags}");
             }
         };
-        let time = match time.split_once(' ').filter(|_| time.ends_with(['M', 'm'])) {
-            Some((date, clock)) => {
-                format!("{date} {}", self.respell_clock(clock.trim_ascii())).into()
+        let time = match split_at_twelve_hour_clock(&time) {
+            Some([date, clock, zone]) => {
+                format!("{date} {} {}", self.respell_clock(clock), zone.trim_start())
+                    .trim_end()
+                    .to_owned()
+                    .into()
             }
             None => time,
         };
@@ -205,7 +208,12 @@ impl Times {
     ) -> Result<Cow<'a, str>> {
         if to != ColumnType::Timestamp {
             return Ok(time);
-        } else if let Some((clock, offset)) = named_offset(&time) {
+        } else if let Some([clock, name, offset]) = named_offset(&time) {
+            ensure!(
+                is_utc(name),
+                "{word:?} has a name before its offset; say how it is written with --time-format, such \
+                 as '%Y-%m-%d %H:%M:%S {name}%:z'"
+            );
             return Ok(match self.args.utc_plus {
                 Some(Side::East) => format!("{clock}{offset}").into(),
                 Some(Side::West) => time,
@@ -215,39 +223,105 @@ impl Times {
                 ),
             });
         }
-        let zone = own_zone.as_ref().or(self.args.zone.as_ref());
+        let (clock, name) = split_at_zone_name(&time);
+        let place = name.contains('/').then(|| TimeZone::get(name).ok()).flatten();
+        let abbreviation = Some(name).filter(|_| place.is_none() && !name.is_empty());
+        let own_zone = own_zone.or(place.map(|zone| (name.into(), zone)));
+        let zone = own_zone.as_ref().or(self.args.zone.as_ref()).filter(|_| !is_utc(name));
         let Some(zone) = zone else { return Ok(time) };
-        let without_zone = Written::parse(&time, Source::Batch).filter(|it| it.zone.is_none());
+        let without_zone = Written::parse(clock, Source::Batch).filter(|it| it.zone.is_none());
         let Some(micros) = without_zone.and_then(|it| it.wall_clock()) else { return Ok(time) };
-        let on_the_clock = Offset::UTC.to_datetime(Timestamp::from_microsecond(micros)?);
-        Ok(self.instant_of(&word, on_the_clock, zone, hour)?.to_string().into())
+        let clock = clock_at(SignedDuration::from_micros(micros))?;
+        let offset = match abbreviation {
+            Some(name) => offset_called(name, clock, &zone.1).with_context(|| {
+                format!(
+                    "the clocks of {} are not called {name} at {word:?}. Give --zone the place that is \
+                     meant, or leave it out to read abbreviations as PostgreSQL does",
+                    zone.0
+                )
+            })?,
+            None => offset_at(&word, clock, zone, hour)?,
+        };
+        Ok(format!("{clock}{offset}").into())
     }
+}
 
-    /// When a zone's clocks show a time, which the file has as `word`.
-    pub fn instant_of(
-        &self,
-        word: &dyn Display,
-        on_the_clock: DateTime,
-        (name, zone): &(String, TimeZone),
-        hour: WhichHour,
-    ) -> Result<Timestamp> {
-        let instants = zone.to_ambiguous_timestamp(on_the_clock);
-        Ok(match instants.offset() {
-            AmbiguousOffset::Unambiguous { .. } => instants.earlier()?,
-            AmbiguousOffset::Gap { .. } => bail!(
-                "the clocks of {name} skip \"{word}\"; if the file has no summer time, give --zone an offset"
-            ),
-            AmbiguousOffset::Fold { .. } => match hour()?.or(self.args.repeated_hour) {
-                Some(Hour::Earlier) => instants.earlier()?,
-                Some(Hour::Later) => instants.later()?,
-                None => bail!(
-                    "the clocks of {name} show \"{word}\" twice, and the order of the rows does not show \
-                     which is meant. Say with --repeated-hour which hour such a time is in when its \
-                     series first has it"
-                ),
-            },
-        })
+/// The wall clock so long after 1970 began. The library's instants would end before 9999 does.
+pub fn clock_at(since_1970: SignedDuration) -> Result<DateTime> {
+    let start = Offset::UTC.to_datetime(Timestamp::UNIX_EPOCH);
+    start.checked_add(since_1970).ok().context("no zone has rules for that year")
+}
+
+/// The offset that a zone has when its clocks show a time, which the file has as `word`.
+pub fn offset_at(
+    word: &dyn Display,
+    clock: DateTime,
+    (name, zone): &(String, TimeZone),
+    hour: WhichHour,
+) -> Result<Offset> {
+    match zone.to_ambiguous_timestamp(clock).offset() {
+        AmbiguousOffset::Unambiguous { offset } => Ok(offset),
+        AmbiguousOffset::Gap { .. } => bail!(
+            "the clocks of {name} skip \"{word}\"; if the file has no summer time, give --zone an offset"
+        ),
+        AmbiguousOffset::Fold { before, after } => {
+            let hour =
+                hour(zone).with_context(|| format!("the clocks of {name} show \"{word}\" twice"));
+            Ok(if hour? == Hour::Earlier { before } else { after })
+        }
     }
+}
+
+/// The one offset with which a zone shows a time under an abbreviation.
+fn offset_called(abbreviation: &str, clock: DateTime, zone: &TimeZone) -> Option<Offset> {
+    let offsets = match zone.to_ambiguous_timestamp(clock).offset() {
+        AmbiguousOffset::Unambiguous { offset } => vec![offset],
+        AmbiguousOffset::Gap { .. } => Vec::new(),
+        AmbiguousOffset::Fold { before, after } => vec![before, after],
+    };
+    let mut called = offsets.into_iter().filter(|offset| {
+        let instant = offset.to_timestamp(clock).unwrap_or(Timestamp::MAX);
+        zone.to_offset_info(instant).abbreviation().eq_ignore_ascii_case(abbreviation)
+    });
+    called.next().filter(|_| called.next().is_none())
+}
+
+fn is_utc(name: &str) -> bool {
+    UTC_NAMES.iter().any(|it| it.eq_ignore_ascii_case(name))
+}
+
+/// A time, and the name that follows it, if any. The `T` of ISO 8601 and an era are none.
+fn split_at_zone_name(time: &str) -> (&str, &str) {
+    let is_name = |&(at, _): &(usize, &str)| !time[at + 1..].starts_with(char::is_numeric);
+    let start = time.match_indices(|it: char| it.is_ascii_alphabetic()).find(is_name);
+    match time.split_at(start.map_or(time.len(), |(at, _)| at)) {
+        (_, name) if name.to_uppercase().ends_with("BC") => (time, ""),
+        (_, name) if name.contains(['+', '-']) && !name.contains('/') => (time, ""),
+        (clock, name) => (clock.trim_end(), name),
+    }
+}
+
+/// The date, the clock with its `AM` or `PM`, and the rest of a time that has those.
+fn split_at_twelve_hour_clock(time: &str) -> Option<[&str; 3]> {
+    let (date, rest) = time.split_once(' ')?;
+    let start = rest.find(char::is_alphabetic)?;
+    let end =
+        rest[start..].find(|it: char| !it.is_alphabetic()).map_or(rest.len(), |it| start + it);
+    let is_mark = ["am", "pm"].iter().any(|it| it.eq_ignore_ascii_case(&rest[start..end]));
+    is_mark.then(|| [date, rest[..end].trim_start(), &rest[end..]])
+}
+
+/// The time of day that a format has read in a word. The library makes second 59 of a leap second.
+fn clock_of(parts: &BrokenDownTime, format: &str, word: &str) -> Option<String> {
+    let mut clock = parts.to_time().ok()?.to_string();
+    let is_second = |(at, _): (usize, &str)| {
+        let other = format!("{}00{}", &word[..at], &word[at + 2..]);
+        BrokenDownTime::parse_prefix(format, other).is_ok_and(|(it, _)| it.second() == Some(0))
+    };
+    if parts.second() == Some(59) && word.match_indices("60").any(is_second) {
+        clock.replace_range(6..8, "60");
+    }
+    Some(clock)
 }
 
 /// Whether it begins with a date in any known order.
@@ -266,14 +340,15 @@ fn date_formats_of(word: &str) -> impl Iterator<Item = &'static str> {
     formats.iter().copied().filter(move |format| reformat(word, format).is_some())
 }
 
-/// What stands before and after the zone's name in a time such as `2026-09-05 10:00 UTC+02:00`, unless
-/// the sign makes no difference. `Etc/GMT+2` is the name of one zone.
-fn named_offset(time: &str) -> Option<(&str, &str)> {
+/// The parts of a time such as `2026-09-05 10:00 UTC+02:00`, unless the sign makes no difference.
+/// `Etc/GMT+2` is the name of one zone.
+fn named_offset(time: &str) -> Option<[&str; 3]> {
     let (named, offset) = time.split_at(time.rfind(['+', '-'])?);
     let clock = named.trim_end_matches(|it: char| it.is_ascii_alphabetic());
-    let has_name = clock.len() < named.len() && !clock.ends_with('/');
-    let is_zero = offset[1..].bytes().all(|byte| matches!(byte, b'0' | b':'));
-    (has_name && !is_zero && parse_timestamp(clock).is_some()).then_some((clock, offset))
+    let name = &named[clock.len()..];
+    let is_zero = is_utc(name) && offset[1..].bytes().all(|byte| matches!(byte, b'0' | b':'));
+    let has_name = !name.is_empty() && !clock.ends_with('/');
+    (has_name && !is_zero && parse_timestamp(clock).is_some()).then_some([clock, name, offset])
 }
 
 /// A time in some format, written year first, and the zone that it names if that is yet to be applied.
@@ -295,16 +370,16 @@ fn reformat(word: &str, format: &str) -> Option<(String, Option<(String, TimeZon
         let instant = seconds.checked_add(fraction).ok()?;
         return rest.is_empty().then(|| (instant.to_string(), None));
     } else if let Some(offset) = parts.offset() {
-        // The library's instants end before the last day of 9999.
-        let as_written = |_| parts.to_datetime().map(|clock| format!("{clock}{offset}"));
-        let instant = parts.to_timestamp().map(|it| it.to_string()).or_else(as_written).ok()?;
+        let clock =
+            parts.hour().map_or(Some("00:00:00".into()), |_| clock_of(&parts, format, word))?;
+        let instant = format!("{} {clock}{offset}", parts.to_date().ok()?);
         return rest.is_empty().then_some((instant, None));
     }
     // `%Y` also takes the two digits of 1/2/07, which do not mean the year 7.
     let date = parts.to_date().ok().filter(|date| date.year() >= 1000)?;
     let has_clock = [parts.hour(), parts.minute(), parts.second()].iter().any(Option::is_some);
     let time = match has_clock || fraction.is_some() {
-        true => format!("{date} {}{rest}", parts.to_time().ok()?),
+        true => format!("{date} {}{rest}", clock_of(&parts, format, word)?),
         false => format!("{date}{rest}"),
     };
     match parts.iana_time_zone() {

@@ -9,10 +9,13 @@ use arrow::{
     datatypes::{DataType, Int64Type, TimeUnit},
     ipc::reader::StreamReader,
 };
-use jiff::{Timestamp, tz::Offset};
+use jiff::{SignedDuration, tz::TimeZone};
 use tallyfold_model::{ColumnType, TableSpec};
 
-use super::{Dialect, Field};
+use super::{
+    Dialect, Field,
+    times::{clock_at, offset_at},
+};
 use crate::load::{meanings::ticks_a_second, piece::arrow_stream, repeated_hour::HourAt};
 
 impl Dialect {
@@ -69,7 +72,7 @@ impl Dialect {
                 let texts = cast_with_options(values, &DataType::Utf8, &strictly)?;
                 let respell = |(row, text): (u64, Option<&str>)| {
                     let Some(text) = text else { return Ok(None) };
-                    let hour = || hour_at(row, to.name);
+                    let hour = |zone: &TimeZone| hour_at(row, to.name, zone);
                     let time =
                         self.times.respell(text.trim_ascii(), to.name, to.column_type, &hour);
                     time.map(|it| Some(it.into_owned())).with_context(|| place(row))
@@ -82,10 +85,9 @@ impl Dialect {
         let ticks = cast(&cast_with_options(values, &kind, &strictly)?, &DataType::Int64)?;
         let zone = self.times.zone().expect("only a zone changes typed times");
         let in_zone = |row: u64, ticks: i64| {
-            let wall_clock = Timestamp::from_second(ticks.div_euclid(per_second))?;
-            let clock = Offset::UTC.to_datetime(wall_clock);
-            let instant = self.times.instant_of(&clock, clock, zone, &|| hour_at(row, to.name))?;
-            let shift = (instant.as_second() - wall_clock.as_second()) * per_second;
+            let clock = clock_at(SignedDuration::from_secs(ticks.div_euclid(per_second)))?;
+            let offset = offset_at(&clock, clock, zone, &|zone| hour_at(row, to.name, zone))?;
+            let shift = -i64::from(offset.seconds()) * per_second;
             ticks.checked_add(shift).context("the time is out of range")
         };
         let instants = (first_row..).zip(ticks.as_primitive::<Int64Type>()).map(|(row, ticks)| {

@@ -1,42 +1,53 @@
 //! The hour that a zone's clocks show twice, when its summer time ends.
 //!
-//! The [order] of a file's rows shows which of the two hours a time is in. The rows that show it may lie
-//! in other batches, so a file that turns out to have such a time is read a second time, from its start.
-//! A time's value thus depends neither on where batches are cut nor on which of them are saved already.
+//! The [order] of a file's rows may show which of the two hours a time is in. The rows that show it may
+//! lie in other batches, so a file that turns out to have such a time is read a second time. Where the
+//! order shows nothing, and in a pipe, `--repeated-hour` must say it, and the rows are [counted](count)
+//! as they come. Neither way depends on where batches are cut, or on which of them are saved already.
 
+mod count;
 mod order;
 
 use std::{
-    collections::BTreeMap,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet, HashSet},
+    fs::File,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
+    io::{Seek, SeekFrom},
     ops::Range,
+    os::fd::AsRawFd,
     sync::{Arc, OnceLock},
     thread,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use arrow::{
     array::{AsArray, RecordBatch},
     datatypes::TimestampMicrosecondType,
     util::display::array_value_to_string,
 };
+use indicatif::ProgressBar;
 use jiff::{Timestamp, tz::TimeZone};
 use tallyfold_model::{ColumnType, time::HOUR};
 
+pub use self::count::{Turn, counted};
 use self::order::{Night, Time};
 use super::{
+    content::{self, Content},
     cutter::Filling,
-    dialect::Dialect,
+    dialect::{Dialect, position_of},
     piece::{Piece, Rows},
-    reread::Reread,
 };
 use crate::connect::KnownTable;
 
 /// Times count as neighbours of a repeated hour if they lie within this of a change of the clocks.
 const REACH_MICROS: i64 = 4 * HOUR;
-/// So many columns are tried as the names of series, in a table whose key does not name them.
+/// So many columns are tried as the names of series.
 const MOST_LABELS: usize = 8;
 const PIECES_AT_ONCE: usize = 4;
+const NAME_SERIES: &str =
+    "Name the columns that tell series apart with --series, which is '' for one series";
+const WRITE_OFFSET: &str = "write the offset after such a time, as in 02:30:00+01:00";
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Hour {
@@ -48,135 +59,244 @@ impl Hour {
     fn other(self) -> Self {
         if self == Self::Earlier { Self::Later } else { Self::Earlier }
     }
+
+    /// How far time has moved on between two values, in rows that come to this hour first.
+    fn step(self, from: i64, to: i64) -> i64 {
+        if self == Self::Earlier { to - from } else { from - to }
+    }
 }
 
-/// Says which hour is meant by a repeated time in some line or row and column, if that is settled.
-pub type HourAt<'a> = &'a dyn Fn(u64, &str) -> Result<Option<Hour>>;
+#[derive(Clone, Default, clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Which of the two hours that the zone's clocks show twice comes first in each series. It is in
+    /// the other once a time returns, or its clock turns back [default: by the rows' order, or refuse]
+    #[arg(long, value_enum, value_name = "WHICH")]
+    pub repeated_hour: Option<Hour>,
+    /// The columns that tell series apart in that hour, or '' if there is one series [default: the
+    /// primary key, if it has the time]
+    #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
+    series: Option<Vec<String>>,
+}
+
+/// Says which hour is meant by a time in some line or row and column, which a zone's clocks show twice.
+pub type HourAt<'a> = &'a dyn Fn(u64, &str, &TimeZone) -> Result<Hour>;
+
+/// A file that can be read again from `start`, as the flags say. A pipe is none.
+pub struct Reread {
+    pub file: File,
+    pub start: u64,
+    pub args: content::Args,
+}
 
 /// The repeated hours of one file, which are found when the first is asked for.
 pub struct RepeatedHours {
-    zone: TimeZone,
     /// As `--repeated-hour` gives it.
     first: Option<Hour>,
+    /// The positions of the columns of `--series`.
+    series: Option<Vec<usize>>,
     table: Arc<KnownTable>,
-    file: Reread,
+    file: Option<Reread>,
     found: OnceLock<Found>,
 }
 
+#[derive(Default)]
 struct Found {
-    /// By the column's name in lower case, and then by the line or row.
-    hours: BTreeMap<String, BTreeMap<u64, Hour>>,
+    /// By the column's name in lower case, and the line or row. An error has the place of a time that
+    /// leaves that night open.
+    hours: BTreeMap<String, BTreeMap<u64, Result<Hour, u64>>>,
+    /// The columns whose series the primary key does not name after all.
+    unnamed: BTreeSet<String>,
     /// Why the file could not be read to its end.
     failure: Option<anyhow::Error>,
 }
 
-/// Each column's nights, by when the clocks change, with the line or row of each time.
-type Nights = BTreeMap<(String, i64), (Night, Vec<u64>)>;
+/// A piece's values, with each repeated time in its earlier hour.
+struct Reading {
+    piece: Piece,
+    values: RecordBatch,
+    /// The places of those times, with their columns' names in lower case.
+    repeated: HashSet<(u64, String)>,
+}
+
+/// Each column's nights, by when the clocks change.
+type Nights = BTreeMap<(String, i64), Night>;
 
 impl RepeatedHours {
-    pub fn new(zone: TimeZone, first: Option<Hour>, table: Arc<KnownTable>, file: Reread) -> Self {
-        Self { zone, first, table, file, found: OnceLock::new() }
+    pub fn new(args: &Args, table: Arc<KnownTable>, file: Option<Reread>) -> Result<Self> {
+        let position = |name: &String| {
+            position_of(&table.stored.spec, name.trim())
+                .with_context(|| format!("--series names {name:?}, which the table lacks"))
+        };
+        let names = args.series.as_ref().map(|it| it.iter().filter(|name| !name.is_empty()));
+        let series = names.map(|it| it.map(position).collect()).transpose()?;
+        Ok(Self { first: args.repeated_hour, series, table, file, found: OnceLock::new() })
     }
 
-    pub fn hour_at(
-        &self,
-        dialect: &Arc<Dialect>,
-        place: u64,
-        column: &str,
-    ) -> Result<Option<Hour>> {
-        let Found { hours, failure } = self.found.get_or_init(|| self.find(dialect));
-        match (hours.get(&column.to_lowercase()).and_then(|it| it.get(&place)), failure) {
-            (None, Some(failure)) => {
-                bail!(
-                    "its hour is repeated, and the rows that would settle it cannot be read: {failure:#}"
-                )
+    pub fn hour_at(&self, piece: &Piece, place: u64, name: &str, zone: &TimeZone) -> Result<Hour> {
+        let Found { hours, unnamed, failure } =
+            self.found.get_or_init(|| self.find(&piece.dialect, zone));
+        let name = name.to_lowercase();
+        let why = match (hours.get(&name).and_then(|it| it.get(&place)), &piece.turn, failure) {
+            (Some(Ok(hour)), ..) => return Ok(*hour),
+            (_, Some(_), _) if unnamed.contains(&name) => {
+                bail!("the primary key shows no series. {NAME_SERIES}, or {WRITE_OFFSET}")
             }
-            (hour, _) => Ok(hour.copied()),
-        }
+            (_, Some(turn), _) => return turn.hour_at(self, place, name),
+            (.., Some(failure)) => bail!("the rows that would settle it are unsound: {failure:#}"),
+            (Some(Err(open)), ..) => {
+                format!("the rows' order leaves the hour of {} {open} open", piece.unit())
+            }
+            _ if self.file.is_none() => "a pipe cannot be read ahead to see which is meant".into(),
+            _ => "the rows' order does not show which is meant".into(),
+        };
+        bail!("{why}. Say with --repeated-hour which hour each series has first, or {WRITE_OFFSET}")
     }
 
-    fn find(&self, dialect: &Arc<Dialect>) -> Found {
+    fn find(&self, dialect: &Arc<Dialect>, zone: &TimeZone) -> Found {
+        let Some(file) = &self.file else { return Found::default() };
         let mut nights = Nights::new();
-        let failure = self.file.rows(dialect).and_then(|it| self.gather(it, &mut nights)).err();
-        let mut hours = BTreeMap::<String, BTreeMap<u64, Hour>>::new();
-        for ((column, _), (night, places)) in nights {
-            // What the unread rows might have settled is not left to the flag.
-            let settled = night.hours(self.first.filter(|_| failure.is_none()));
-            let settled = places.into_iter().zip(settled).filter_map(|(at, it)| Some((at, it?)));
-            hours.entry(column).or_default().extend(settled);
+        let failure = file.rows(dialect).and_then(|it| self.gather(it, zone, &mut nights)).err();
+        let mut found = Found { failure, ..Found::default() };
+        for ((column, _), night) in nights {
+            let is_unnamed =
+                night.has_known_series && self.series.is_none() && night.has_only_lone_rows();
+            found.unnamed.extend(is_unnamed.then(|| column.clone()));
+            // Rows that come later must not take back what the flag has said of a gap.
+            let hours = night.hours(self.first.is_some() && night.has_known_series && !is_unnamed);
+            let times = night.times.iter().enumerate().filter(|(_, it)| it.is_repeated);
+            let hour_of = |at: usize| hours.as_ref().map(|it| it[at]).map_err(|open| *open);
+            let placed = times.map(|(at, time)| (time.place, hour_of(at)));
+            found.hours.entry(column).or_default().extend(placed);
         }
-        Found { hours, failure }
+        found
     }
 
-    fn gather(&self, rows: Box<dyn Rows>, nights: &mut Nights) -> Result<()> {
+    fn gather(&self, rows: Box<dyn Rows>, zone: &TimeZone, nights: &mut Nights) -> Result<()> {
         let mut pieces = pieces(rows, self.table.spec.columns.len()).fuse().peekable();
         while pieces.peek().is_some() {
             let read: Vec<Result<_>> = thread::scope(|scope| {
                 let some = pieces.by_ref().take(PIECES_AT_ONCE);
-                let threads = Vec::from_iter(some.map(|it| scope.spawn(|| self.read(it?))));
+                let read = |piece: Result<_>| self.read(piece?, Some(zone));
+                let threads = Vec::from_iter(some.map(|it| scope.spawn(move || read(it))));
                 threads.into_iter().map(|it| it.join().expect("a check does not panic")).collect()
             });
-            for outcome in read {
-                let (piece, values) = outcome?;
-                self.note(&piece, &values, nights)?;
-            }
+            read.into_iter().try_for_each(|it| self.note(&it?, zone, nights))?;
         }
         Ok(())
     }
 
-    /// A piece's values with each repeated time in its earlier hour, by the first declaration that fits.
-    fn read(&self, piece: Piece) -> Result<(Piece, RecordBatch)> {
-        let read = |table: &_| piece.read_with(table, &|_, _| Ok(Some(Hour::Earlier)));
+    /// By the first declaration that fits. With a zone, only the times that it repeats are noted.
+    fn read(&self, piece: Piece, only: Option<&TimeZone>) -> Result<Reading> {
+        let repeated = RefCell::new(HashSet::new());
+        let note = |place, column: &str, zone: &TimeZone| {
+            if only.is_none_or(|it| it.iana_name() == zone.iana_name()) {
+                repeated.borrow_mut().insert((place, column.to_lowercase()));
+            }
+            Ok(Hour::Earlier)
+        };
+        let read = |table: &_| piece.read_with(table, &note);
         let values = read(&self.table.stored.spec).or_else(|refusal| {
             self.table.declarations().skip(1).find_map(|it| read(&it).ok()).ok_or(refusal)
         })?;
-        Ok((piece, values))
+        Ok(Reading { piece, values, repeated: repeated.into_inner() })
     }
 
-    fn note(&self, piece: &Piece, values: &RecordBatch, nights: &mut Nights) -> Result<()> {
+    fn note(&self, reading: &Reading, zone: &TimeZone, nights: &mut Nights) -> Result<()> {
         let mut change = Change { holds_for: 0..0, at_micros: 0, shift_micros: 0 };
-        for (position, field) in values.schema_ref().fields().iter().enumerate() {
-            let times = values.column(position).as_primitive_opt::<TimestampMicrosecondType>();
-            let Some(times) = times else { continue };
-            let (mut labels, is_keyed) = self.labels_of(position);
-            labels.retain(|&it| it < values.num_columns());
-            for (nth, micros) in times.iter().enumerate().filter_map(|(at, it)| Some((at, it?))) {
+        for (column, name, times) in reading.times() {
+            let (series, labels) = (self.series_of(column), self.labels());
+            for (nth, micros) in times {
                 if !change.holds_for.contains(&micros) {
-                    change = Change::next_to(micros, &self.zone);
+                    change = Change::next_to(micros, zone);
                 }
                 let Change { at_micros, shift_micros, .. } = change;
                 if shift_micros <= 0 || micros < at_micros - REACH_MICROS {
                     continue;
                 }
-                let (night, places) =
-                    nights.entry((field.name().to_lowercase(), at_micros)).or_default();
-                (night.shift_micros, night.is_keyed) = (shift_micros, is_keyed);
+                let night = nights.entry((name.clone(), at_micros)).or_default();
+                (night.shift_micros, night.has_known_series) = (shift_micros, series.is_some());
+                night.times.push(reading.time(nth, micros, &name, series.as_deref())?);
                 night.labels.resize(labels.len(), Vec::new());
-                let row = piece.rows.start + nth as u64;
-                let is_repeated = (at_micros - shift_micros..at_micros).contains(&micros);
-                night.times.push(Time { row, micros, is_repeated });
-                places.push(piece.lines.get(nth).copied().unwrap_or(row + 1));
                 for (hashes, &label) in night.labels.iter_mut().zip(&labels) {
-                    let value = array_value_to_string(values.column(label), nth)?;
-                    hashes.push(BuildHasherDefault::<DefaultHasher>::default().hash_one(value));
+                    hashes.push(reading.hash(nth, &[label])?);
                 }
             }
         }
         Ok(())
     }
 
-    /// The columns that may name the series of a column of times, and whether a key says that they do.
-    fn labels_of(&self, time: usize) -> (Vec<usize>, bool) {
+    /// The columns that are known to tell apart the series of a column of times.
+    fn series_of(&self, time: usize) -> Option<Vec<usize>> {
+        if let Some(series) = &self.series {
+            return Some(series.iter().copied().filter(|&it| it != time).collect());
+        }
+        let spec = &self.table.stored.spec;
+        let key = self.table.key.iter().flatten().filter_map(|name| position_of(spec, name));
+        let (times, others): (Vec<_>, _) =
+            key.partition(|&at| spec.columns[at].column_type == ColumnType::Timestamp);
+        (!times.is_empty() || self.labels().is_empty()).then_some(others)
+    }
+
+    /// The columns that may name series, unless `--series` says which do.
+    fn labels(&self) -> Vec<usize> {
         let columns = &self.table.stored.spec.columns;
-        let is_in_key =
-            |at: usize| self.table.key.iter().flatten().any(|it| *it == columns[at].name);
-        let is_label = |&at: &usize| match columns[at].column_type {
-            ColumnType::Timestamp => false,
-            _ if is_in_key(time) => is_in_key(at),
-            other => matches!(other, ColumnType::Text | ColumnType::Int | ColumnType::BigInt),
+        let is_label = |&at: &usize| {
+            !matches!(columns[at].column_type, ColumnType::Timestamp | ColumnType::Double)
         };
-        let most = if is_in_key(time) { columns.len() } else { MOST_LABELS };
-        ((0..columns.len()).filter(is_label).take(most).collect(), is_in_key(time))
+        let most = if self.series.is_some() { 0 } else { MOST_LABELS };
+        (0..columns.len()).filter(is_label).take(most).collect()
+    }
+}
+
+impl Reading {
+    /// Each column of times: its position, its name in lower case, and its values with their positions.
+    fn times(&self) -> impl Iterator<Item = (usize, String, impl Iterator<Item = (usize, i64)>)> {
+        self.values.schema_ref().fields().iter().enumerate().filter_map(|(column, field)| {
+            let times =
+                self.values.column(column).as_primitive_opt::<TimestampMicrosecondType>()?;
+            let times = times.iter().enumerate().filter_map(|(nth, it)| Some((nth, it?)));
+            Some((column, field.name().to_lowercase(), times))
+        })
+    }
+
+    fn place(&self, nth: usize) -> u64 {
+        self.piece.lines.get(nth).copied().unwrap_or(self.piece.rows.start + nth as u64 + 1)
+    }
+
+    fn is_repeated(&self, nth: usize, name: &str) -> bool {
+        self.repeated.contains(&(self.place(nth), name.into()))
+    }
+
+    fn time(&self, nth: usize, micros: i64, name: &str, series: Option<&[usize]>) -> Result<Time> {
+        let series = self.hash(nth, series.unwrap_or_default())?;
+        Ok(Time {
+            place: self.place(nth),
+            micros,
+            is_repeated: self.is_repeated(nth, name),
+            series,
+        })
+    }
+
+    /// Stands for a row's values in some columns.
+    fn hash(&self, nth: usize, columns: &[usize]) -> Result<u64> {
+        let arrays = columns.iter().filter_map(|&at| self.values.columns().get(at));
+        let values = arrays.map(|it| array_value_to_string(it, nth));
+        Ok(hash_of(values.collect::<Result<Vec<_>, _>>()?))
+    }
+}
+
+fn hash_of(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
+
+impl Reread {
+    fn rows(&self, dialect: &Arc<Dialect>) -> Result<Box<dyn Rows>> {
+        // A cloned descriptor would share its position, and a path may lead elsewhere by now.
+        let mut file = File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))?;
+        file.seek(SeekFrom::Start(self.start))?;
+        let hidden = ProgressBar::hidden();
+        Content::of(file, &self.args, &hidden)?.rows(dialect.clone(), hidden)
     }
 }
 

@@ -1,25 +1,29 @@
-//! Which of a repeated hour's two passes each time is in, as far as the order of the rows shows.
+//! Which of a repeated hour's two passes each time is in, where the order of the rows leaves no doubt.
 //!
-//! Consecutive repeated times are a *run*. A run is settled if exactly one way to read it puts it in
-//! order with its neighbours, forwards or backwards. That is tried within each series, and then in the
-//! file as a whole, where other series can settle one that has a gap. Only a few neighbours count, so
-//! rows that are added to the file later change nothing.
+//! A night is settled as a whole or not at all. Each of its series must be in order, forwards or
+//! backwards, and must show the clocks' jump. A series that only repeats a time shows none, since a
+//! sort by local time gives that too, unless its readings are so far apart that there is no other sign.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use super::Hour::{self, Earlier, Later};
+use super::{
+    Hour::{self, Earlier, Later},
+    hash_of,
+};
 
-/// So many rows before a run must be in order too, which a shuffled file's seldom are.
-const ROWS_BEFORE: usize = 3;
+/// So many columns together are tried as the name of a series.
+const MOST_NAMING_LABELS: u32 = 3;
 
 /// A time at or near a repeated hour.
 #[derive(Clone, Copy)]
 pub struct Time {
-    /// How many of the file's rows come before it.
-    pub row: u64,
+    /// Its line or row.
+    pub place: u64,
     /// If it is repeated, the earlier of its two instants.
     pub micros: i64,
     pub is_repeated: bool,
+    /// Stands for its series, if that is known.
+    pub series: u64,
 }
 
 /// One column's times around one change of the clocks, in the file's order.
@@ -28,162 +32,113 @@ pub struct Night {
     /// How far the clocks are put back.
     pub shift_micros: i64,
     pub times: Vec<Time>,
+    pub has_known_series: bool,
     /// For each column that may name a series, a hash of its value beside each time.
     pub labels: Vec<Vec<u64>>,
-    /// Whether those columns are the rest of a primary key, and so are known to name the series.
-    pub is_keyed: bool,
 }
 
-/// What a run is compared with.
+/// What some rows that are compared with each other are.
 #[derive(Clone, Copy, PartialEq)]
-enum Within {
-    DeclaredSeries,
-    FoundSeries,
+enum Group {
+    KnownSeries,
+    /// All that have one value in some columns.
+    PossibleSeries,
+    /// All of the night, so that many may have one instant.
     File,
 }
 
 impl Night {
-    /// The hour of each repeated time, if it is settled. Where the order does not settle it, the first
-    /// row of a series with that time is in the `first` hour, and the next one in the other.
-    pub fn hours(&self, first: Option<Hour>) -> Vec<Option<Hour>> {
-        let mut hours = vec![None; self.times.len()];
-        let all = Vec::from_iter(0..self.times.len());
-        let series = self.series();
-        let mut disordered = HashSet::new();
-        if let Some(series) = &series {
-            let within = if self.is_keyed { Within::DeclaredSeries } else { Within::FoundSeries };
-            let mut by_series = all.clone();
-            by_series.sort_by_key(|&at| series[at]);
-            for rows in by_series.chunk_by(|&one, &next| series[one] == series[next]) {
-                disordered.extend(self.settle(rows, within, &mut hours));
-            }
-        }
-        for rows in all.chunk_by(|&one, &next| self.times[one].row + 1 == self.times[next].row) {
-            disordered.extend(self.settle(rows, Within::File, &mut hours));
-        }
-        let Some(first) = first else { return hours };
-        // In a shuffled file a few runs are in order by chance, and must not overrule the user.
-        disordered.retain(|&at| hours[at].is_none());
-        if disordered.len() > hours.iter().flatten().count() {
-            hours.fill(None);
-        }
-        let mut next = HashMap::new();
-        for (at, time) in self.times.iter().enumerate() {
-            if time.is_repeated && hours[at].is_none() {
-                let series = series.as_ref().map_or(at as u64, |series| series[at]);
-                let hour = next.entry((series, time.micros)).or_insert(first);
-                hours[at] = Some(std::mem::replace(hour, hour.other()));
-            }
-        }
-        hours
-    }
-
-    /// A number for each time's series. Without a key, the series are the fewest that one, two or all
-    /// of the labels make, and in which no time outside the repeated hour comes twice.
-    fn series(&self) -> Option<Vec<u64>> {
-        let all = Vec::from_iter(0..self.labels.len());
-        let series_at = |columns: &[usize], at: usize| {
-            columns.iter().fold(0u64, |hash, &it| hash.rotate_left(7) ^ self.labels[it][at])
-        };
-        let plain = || self.times.iter().enumerate().filter(|(_, time)| !time.is_repeated);
-        let count = |columns: &[usize]| {
-            let mut seen = HashSet::new();
-            plain().all(|(at, time)| seen.insert((series_at(columns, at), time.micros))).then(
-                || HashSet::<u64>::from_iter(seen.into_iter().map(|(series, _)| series)).len(),
-            )
-        };
-        let columns = match plain().next() {
-            _ if self.is_keyed => all,
-            None => return None,
-            Some(_) => {
-                let singles = all.iter().map(|&one| vec![one]);
-                let pairs = all.iter().flat_map(|&one| (0..one).map(move |it| vec![it, one]));
-                let choices = [Vec::new()].into_iter().chain(singles).chain(pairs);
-                let counted = choices.chain([all.clone()]).filter_map(|it| Some((count(&it)?, it)));
-                counted.min_by_key(|(count, _)| *count)?.1
-            }
-        };
-        Some((0..self.times.len()).map(|at| series_at(&columns, at)).collect())
-    }
-
-    /// Settles the open runs among some rows. Gives the rows of those that no reading puts in order.
-    fn settle(&self, rows: &[usize], within: Within, hours: &mut [Option<Hour>]) -> Vec<usize> {
-        let known = Vec::from_iter(rows.iter().map(|&at| match hours[at] {
-            Some(hour) => Some(self.instant(at, hour)),
-            None => Some(self.times[at].micros).filter(|_| !self.times[at].is_repeated),
-        }));
-        let (mut end, mut disordered) = (0, Vec::new());
-        for part in known.chunk_by(|one, next| one.is_some() == next.is_some()) {
-            let start = end;
-            end += part.len();
-            if part[0].is_some() {
-                continue;
-            }
-            let before = known[start.saturating_sub(ROWS_BEFORE)..start].iter().flatten();
-            let (before, after) = (Vec::from_iter(before.copied()), known.get(end).copied());
-            // Without neighbours, two series that have one hour each would pass for one that has both.
-            let has_neighbours = match within {
-                Within::DeclaredSeries => true,
-                Within::FoundSeries => !before.is_empty() || after.is_some(),
-                Within::File => !before.is_empty() && after.is_some(),
-            };
-            let run = &rows[start..end];
-            match self.readings(&before, run, after.flatten(), within == Within::File)[..] {
-                [] => disordered.extend(run),
-                [reading] if has_neighbours => {
-                    (0..).zip(run).for_each(|(nth, &at)| hours[at] = Some(reading.hour_of(nth)));
+    /// An hour for each time, or else the place of one that is open. If it `must_be_complete`, each series
+    /// has to run through the same times twice.
+    pub fn hours(&self, must_be_complete: bool) -> Result<Vec<Hour>, u64> {
+        let settle = |group, name_of: &dyn Fn(usize) -> u64| {
+            let mut named = Vec::from_iter((0..self.times.len()).map(|at| (name_of(at), at)));
+            named.sort_unstable();
+            let mut hours = vec![Earlier; named.len()];
+            for rows in named.chunk_by(|one, next| one.0 == next.0) {
+                let rows = Vec::from_iter(rows.iter().map(|it| it.1));
+                let run =
+                    Vec::from_iter(rows.iter().copied().filter(|&at| self.times[at].is_repeated));
+                if run.is_empty() && group == Group::KnownSeries {
+                    continue;
                 }
-                _ => {}
+                let open = self.times[*run.first().unwrap_or(&rows[0])].place;
+                let (first, turn) =
+                    self.reading(&rows, &run, group, must_be_complete).ok_or(open)?;
+                for (nth, &at) in run.iter().enumerate() {
+                    hours[at] = if nth < turn { first } else { first.other() };
+                }
             }
-        }
-        disordered
+            Ok(hours)
+        };
+        let known =
+            self.has_known_series.then(|| settle(Group::KnownSeries, &|at| self.times[at].series));
+        let open = match known {
+            Some(Ok(hours)) => return Ok(hours),
+            Some(Err(open)) => open,
+            None => self.times.iter().find(|it| it.is_repeated).map_or(0, |it| it.place),
+        };
+        // A key such as (id, ts) names no series, so others are tried beside it too.
+        let mut choices = Vec::from_iter(0..1u32 << self.labels.len());
+        choices.retain(|it| it.count_ones() <= MOST_NAMING_LABELS);
+        choices.sort_by_key(|it| it.count_ones());
+        let by_labels = choices.into_iter().map(|chosen| {
+            let labels = self.labels.iter().enumerate().filter(|(nth, _)| chosen >> nth & 1 == 1);
+            let name_of = |at: usize| labels.clone().fold(0, |hash, it| hash_of((hash, it.1[at])));
+            settle(Group::PossibleSeries, &name_of)
+        });
+        let mut readings = [settle(Group::File, &|_| 0)].into_iter().chain(by_labels).flatten();
+        readings.find(|hours| self.keeps_rows_apart(hours)).ok_or(open)
     }
 
-    /// Ways to read a run that put it in order. There are two or more if it is in doubt.
-    fn readings(
+    /// Whether its rows, which have several times, all differ in their series. A key such as (id, ts) does that.
+    pub fn has_only_lone_rows(&self) -> bool {
+        let mut seen = HashSet::new();
+        self.times.iter().all(|it| seen.insert(it.series))
+            && self.times.iter().any(|it| it.micros != self.times[0].micros)
+    }
+
+    /// The hour with which a `run` of repeated times among some rows begins, and how many are in it.
+    fn reading(
         &self,
-        before: &[i64],
+        rows: &[usize],
         run: &[usize],
-        after: Option<i64>,
-        may_tie: bool,
-    ) -> Vec<Reading> {
-        let precedes = |one: i64, next: i64| one < next || may_tie && one == next;
-        let is_in_order = |reading: &Reading| {
-            let read = (0..).zip(run).map(|(nth, &at)| self.instant(at, reading.hour_of(nth)));
-            let all = before.iter().copied().chain(read).chain(after);
-            all.clone().is_sorted_by(|&one, &next| precedes(one, next))
-                || all.is_sorted_by(|&one, &next| precedes(next, one))
+        group: Group,
+        must_be_complete: bool,
+    ) -> Option<(Hour, usize)> {
+        let clocks = Vec::from_iter(run.iter().map(|&at| self.times[at].micros));
+        let least_step = i64::from(group != Group::File);
+        let mut in_order = [Earlier, Later].into_iter().filter_map(|first| {
+            let is_jump = |&nth: &usize| first.step(clocks[nth - 1], clocks[nth]) < least_step;
+            let turn = (1..run.len()).find(is_jump).unwrap_or(run.len());
+            let hour_of =
+                |at| if run.get(turn).is_none_or(|&it| at < it) { first } else { first.other() };
+            let instants = Vec::from_iter(rows.iter().map(|&at| self.instant(at, hour_of(at))));
+            let step = instants.array_windows().map(|&[one, next]| first.step(one, next)).min()?;
+            (step >= least_step).then_some((first, turn, step))
+        });
+        let (Some((first, turn, step)), None) = (in_order.next(), in_order.next()) else {
+            return None;
         };
-        let mut readings = Vec::new();
-        for (first, sign) in [(Earlier, 1), (Later, -1)] {
-            let time = |nth: usize| sign * self.times[run[nth]].micros;
-            // The hour must change where the clock jumps. Without a jump it may change anywhere.
-            let jump = (1..run.len()).find(|&nth| !precedes(time(nth - 1), time(nth)));
-            let mut lengths =
-                jump.map_or(vec![1, (run.len() - 1).max(1), run.len()], |it| vec![it]);
-            lengths.push(run.len());
-            lengths.dedup();
-            let all = lengths.into_iter().map(|length| Reading { first, length });
-            readings.extend(all.filter(is_in_order));
-        }
-        readings
+        let (before, after) = clocks.split_at(turn);
+        let shows_jump = after.first()? != before.last()? || step >= self.shift_micros;
+        // Without neighbours, two series that have one hour each would pass for one that has both.
+        let has_neighbours = group == Group::KnownSeries || rows.len() > run.len();
+        (shows_jump && has_neighbours && (before == after || !must_be_complete))
+            .then_some((first, turn))
+    }
+
+    /// Whether no two repeated times of a known series get one instant.
+    fn keeps_rows_apart(&self, hours: &[Hour]) -> bool {
+        let mut seen = HashSet::new();
+        let mut repeated = self.times.iter().enumerate().filter(|(_, it)| it.is_repeated);
+        !self.has_known_series
+            || repeated.all(|(at, it)| seen.insert((it.series, self.instant(at, hours[at]))))
     }
 
     fn instant(&self, at: usize, hour: Hour) -> i64 {
-        self.times[at].micros + if hour == Later { self.shift_micros } else { 0 }
-    }
-}
-
-/// So many of a run's times are in the `first` hour, and the rest in the other.
-#[derive(Clone, Copy)]
-struct Reading {
-    first: Hour,
-    length: usize,
-}
-
-impl Reading {
-    fn hour_of(self, nth: usize) -> Hour {
-        if nth < self.length { self.first } else { self.first.other() }
+        let Time { micros, is_repeated, .. } = self.times[at];
+        micros + if is_repeated && hour == Later { self.shift_micros } else { 0 }
     }
 }
 
@@ -191,63 +146,54 @@ impl Reading {
 mod tests {
     use super::*;
 
-    /// `E`, `L` or `?` for each repeated time among rows such as `a145`, which is 01:45 of meter `a`.
-    fn read(rows: &str, is_keyed: bool, first: Option<Hour>) -> String {
-        let mut night = Night { shift_micros: 60, is_keyed, labels: vec![vec![]], times: vec![] };
-        for (row, word) in (0..).zip(rows.split(' ')) {
-            let clock: i64 = word[1..].parse().unwrap();
+    /// `E` or `L` for each repeated time among rows such as `a145`, which is 01:45 of meter `a`.
+    fn read(rows: &str, has_known_series: bool, must_be_complete: bool) -> Option<String> {
+        let labels = vec![vec![]];
+        let mut night = Night { shift_micros: 60, has_known_series, labels, times: vec![] };
+        for (place, word) in (0..).zip(rows.split(' ')) {
+            let (series, clock) = (word.as_bytes()[0].into(), word[1..].parse::<i64>().unwrap());
             let micros = clock / 100 * 60 + clock % 100 + if clock >= 300 { 60 } else { 0 };
-            night.times.push(Time { row, micros, is_repeated: clock / 100 == 2 });
-            night.labels[0].push(word.as_bytes()[0].into());
+            night.times.push(Time { place, micros, is_repeated: clock / 100 == 2, series });
+            night.labels[0].push(series);
         }
-        let hours = night.hours(first).into_iter().zip(&night.times);
-        let letter = |hour| {
-            [(Some(Earlier), 'E'), (Some(Later), 'L'), (None, '?')]
-                .into_iter()
-                .find(|it| it.0 == hour)
-        };
-        hours.filter(|(_, time)| time.is_repeated).map(|(it, _)| letter(it).unwrap().1).collect()
+        let hours = night.hours(must_be_complete).ok()?.into_iter().zip(&night.times);
+        let repeated = hours.filter(|(_, time)| time.is_repeated);
+        Some(repeated.map(|(hour, _)| if hour == Earlier { 'E' } else { 'L' }).collect())
     }
 
     #[test]
-    fn the_order_settles_an_hour_forwards_and_backwards_or_not_at_all() {
+    fn the_order_settles_a_night_forwards_and_backwards_or_not_at_all() {
         for (rows, hours) in [
-            ("a130 a200 a230 a200 a230 a300", "EELL"),
-            ("a100 a200 a200 a300 b100 b200 b200 b300", "ELEL"),
-            ("a100 b100 a200 b200 a200 b200 a300 b300", "EELL"),
-            ("a130 a230 a200 a230 a300", "ELL"),
+            ("a130 a200 a230 a200 a230 a300", Some("EELL")),
+            ("a100 a200 a200 a300 b100 b200 b200 b300", Some("ELEL")),
+            ("a100 b100 a200 b200 a200 b200 a300 b300", Some("EELL")),
+            ("a130 a230 a200 a230 a300", Some("ELL")),
+            ("a130 a200 a230 a200", Some("EEL")),
             // Its neighbours place a meter that lacks one of the hours.
-            ("a130 b130 a200 b200 a230 b230 a200 a230 a300 b300", "EEEELL"),
-            ("a100 b100 a200 b200 a300 b300", "??"),
-            ("a130 a200 a230 a300", "??"),
-            ("a130 a200 a230", "??"),
-            ("a130 a200 a200 a230 a230 a300", "????"),
-            ("a200 a230 b200 b230", "????"),
-            ("a100 a200 a200 a200 a300", "???"),
+            ("a130 b130 a200 b200 a230 b230 a200 a230 a300 b300", Some("EEEELL")),
+            ("a100 b100 a200 b200 a300 b300", None),
+            ("a100 b100 a200 a200 b200 a300 b300", None),
+            ("a130 a200 a230 a300", None),
+            ("a130 a200 a200 a230 a230 a300", None),
+            ("a145 a200 a215 a245 a245 a300", None),
+            ("a130 b130 a200 b200 b200 a230 a230 b230 b230 a300 b300", None),
+            ("a200 a230 b200 b230", None),
+            ("a230 a200 a215", None),
+            ("a100 a200 a200 a200 a300", None),
         ] {
             let backwards = Vec::from_iter(rows.rsplit(' ')).join(" ");
             for is_keyed in [true, false] {
-                assert_eq!(read(rows, is_keyed, None), hours, "{rows}");
-                let found = String::from_iter(read(&backwards, is_keyed, None).chars().rev());
-                assert_eq!(found, hours, "{backwards}");
+                assert_eq!(read(rows, is_keyed, false).as_deref(), hours, "{rows}");
+                let found = read(&backwards, is_keyed, false);
+                let found = found.map(|it| String::from_iter(it.chars().rev()));
+                assert_eq!(found.as_deref(), hours, "{backwards}");
             }
         }
     }
 
     #[test]
-    fn later_rows_change_no_settled_hour() {
-        assert_eq!(read("a130 a200 a230 a200", true, None), "EEL");
-        assert_eq!(read("a100 a200 a200 a300 a100 a400 a200", true, None), "EL?");
-    }
-
-    #[test]
-    fn the_flag_settles_only_what_the_order_leaves_open() {
-        for is_keyed in [true, false] {
-            let read = |rows, first| read(rows, is_keyed, Some(first));
-            assert_eq!(read("a100 a200 a200 a300 b100 b200 b300", Later), "ELL");
-            assert_eq!(read("a130 a200 a200 a230 a230 a300", Earlier), "ELEL");
-            assert_eq!(read("a100 b100 a200 b200 a300 b300", Earlier), "EE");
-            assert_eq!(read("a200 b200", Later), "LL");
-        }
+    fn only_a_complete_night_overrules_the_flag() {
+        assert_eq!(read("a130 a200 a230 a200 a230", true, true).unwrap(), "EELL");
+        assert_eq!(read("a130 a230 a200 a230 a300", true, true), None);
     }
 }

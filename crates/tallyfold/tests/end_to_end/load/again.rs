@@ -659,3 +659,34 @@ async fn a_run_saves_nothing_beyond_a_rivals_half_line() {
     load(&cluster, "a.csv", whole.as_bytes(), &[]).unwrap();
     holds_once_each(&cluster, 3 * BATCH).await;
 }
+
+#[tokio::test]
+async fn deleted_rows_are_not_said_to_be_there_and_updated_ones_are() {
+    let cluster = Cluster::start(1);
+    for key in ["", " PRIMARY KEY"] {
+        cluster.ask("DROP TABLE IF EXISTS t PURGE").await;
+        cluster.ask(&format!("CREATE TABLE t (n INT{key}, wh INT)")).await;
+        let file = b"n,wh\n1,5\n1,6\n2,5\n3,5\n4,5\n";
+        load(&cluster, "a", file, &[]).unwrap();
+        cluster.ask("UPDATE t SET wh = 7 WHERE n >= 3").await;
+        cluster.ask("UPDATE t SET wh = 8 WHERE n = 3").await;
+        says(load(&cluster, "a", file, &[]).unwrap(), "5 were there already ·");
+        cluster.ask("DELETE FROM t WHERE n IN (2, 4)").await;
+        says(load(&cluster, "a", file, &[]).unwrap(), "3 were there already, 2 were loaded before");
+    }
+}
+
+#[tokio::test]
+async fn a_pipe_that_may_set_a_key_back_is_not_passed_over() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (tariff TEXT PRIMARY KEY, cents INT)").await;
+    let pipe = |row: &str, flags: &[&str]| {
+        cluster.run(&[&["load", "t"], flags].concat(), format!("tariff,cents\n{row}\n").as_bytes())
+    };
+    for row in ["day,30", "night,20", "day,30", "day,35", "day,35"] {
+        assert!(pipe(row, &[]).status.success(), "{row}");
+    }
+    says(text(&pipe("day,30", &[]).stderr), "--as");
+    assert!(pipe("day,30", &["--as=back"]).status.success());
+    assert_eq!(cluster.rows("SELECT cents FROM t ORDER BY 1").await, json!([[20], [30]]));
+}

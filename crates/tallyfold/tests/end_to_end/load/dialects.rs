@@ -37,9 +37,11 @@ async fn meter_exports_give_their_sums() {
         ("semicolons-and-a-comma.csv", 2, 3, 20.0),
         ("title-row.csv", 3, 2, 19.75),
     ] {
-        let found = totals(&cluster, &sample(name), &[], position).await;
+        // One of its times names a zone whose clocks show it twice.
+        let flags = if name == "local-time.csv" { &["--repeated-hour=later"][..] } else { &[] };
+        let found = totals(&cluster, &sample(name), flags, position).await;
         assert_eq!((found[0][0].as_u64(), found[0][1].as_f64()), (Some(rows), Some(sum)), "{name}");
-        says(load(&cluster, "file", &sample(name), &[]).unwrap(), "there already");
+        says(load(&cluster, "file", &sample(name), flags).unwrap(), "there already");
         assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[rows]]), "{name}");
     }
 }
@@ -220,6 +222,20 @@ async fn types_are_guessed_in_a_schema_too() {
     assert!(load(b"zip\n10115\n").status.success());
     says(text(&load(b"zip\n01067\n").stderr), "--type 'zip=TEXT'");
     assert_eq!(cluster.rows("SELECT zip FROM s.t").await, json!([[10115]]));
+}
+
+#[tokio::test]
+async fn a_tables_name_is_read_as_sql_reads_it() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE SCHEMA s").await;
+    for name in ["public.a", "tallyfold.public.b", "\"Up\"", "s.\"r\"", "S.\"x.y\""] {
+        let run = cluster.run(&["load", "--create", name], b"n\n1\n");
+        assert!(run.status.success(), "{}", text(&run.stderr));
+        assert_eq!(cluster.rows(&format!("SELECT n FROM {name}")).await, json!([[1]]));
+    }
+    for name in ["other.public.a", "absent.a"] {
+        assert!(!cluster.run(&["load", "--create", name], b"n\n1\n").status.success());
+    }
 }
 
 #[tokio::test]

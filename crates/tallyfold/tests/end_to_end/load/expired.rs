@@ -76,3 +76,21 @@ async fn rows_within_a_longer_retention_are_saved_or_stop_the_load() {
         assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[late_rows]]));
     }
 }
+
+#[tokio::test]
+async fn a_restored_mark_does_not_make_refused_rows_too_old() {
+    let cluster = Cluster::start(1);
+    let columns = "day DATE PRIMARY KEY, n INT NOT NULL";
+    let options = "time_column = 'day', version_column = 'n'";
+    cluster.ask(&format!("CREATE TABLE t ({columns}) WITH ({options})")).await;
+    load(&cluster, "first.csv", b"day,n\n2020-06-01,1\n", &[]).unwrap();
+    expire(&cluster, 0).await;
+    cluster.ask("ALTER TABLE t SET (retention = '100 years')").await;
+    let late = |flags| load(&cluster, "late.csv", b"day,n\n2020-01-01,1\n", flags);
+    late(&[]).unwrap_err();
+    assert!(cluster.run(&["backup", "--to", "nightly"], b"").status.success());
+    cluster.ask("DROP TABLE t PURGE").await;
+    assert!(cluster.run(&["restore", "--from", "nightly"], b"").status.success());
+    says(late(&[]).unwrap_err(), "--skip-expired");
+    says(late(&["--skip-expired"]).unwrap(), "1 was too old");
+}

@@ -1,6 +1,6 @@
 //! What meters' exports have that fits a table's types, and yet means something else.
 
-use std::sync::Arc;
+use std::{io::Write, process::Stdio, sync::Arc};
 
 use arrow::array::{
     ArrayRef, DurationNanosecondArray, DurationSecondArray, RecordBatch, StringArray,
@@ -11,9 +11,10 @@ use parquet::arrow::ArrowWriter;
 use serde_json::{Value, json};
 
 use super::{BATCH, dialects::rows_of, load, says};
-use crate::harness::{Cluster, text};
+use crate::harness::{Cluster, eventually, text};
 
 const ZONE: &str = "--zone=Europe/Vienna";
+const EARLIER: &str = "--repeated-hour=earlier";
 /// Midnight in Vienna, three hours before its summer time ends.
 const MIDNIGHT: i64 = 1_761_429_600;
 
@@ -73,9 +74,78 @@ async fn a_repeated_hour_is_the_same_across_batches_in_a_pipe_and_in_a_grown_fil
         has_only_true_times(&cluster, meters * (end as u64 - 6)).await;
     }
     new_table(&cluster, "").await;
-    let piped = cluster.run(&["load", "t", ZONE], until(17).as_bytes());
+    let short = night((6..17).map(|at| (0, at)));
+    says(text(&cluster.run(&["load", "t", ZONE], short.as_bytes()).stderr), "--repeated-hour");
+    let piped = cluster.run(&["load", "t", ZONE, EARLIER, "--series=meter"], until(17).as_bytes());
     assert!(piped.status.success(), "{}", text(&piped.stderr));
     has_only_true_times(&cluster, meters * 11).await;
+}
+
+#[tokio::test]
+async fn an_open_pipe_is_saved_past_the_repeated_hour() {
+    let cluster = Cluster::start(1);
+    new_table(&cluster, ", PRIMARY KEY (meter, ts)").await;
+    let mut command = cluster.command(&["load", "t", ZONE, EARLIER]);
+    let mut load = command.stdin(Stdio::piped()).spawn().unwrap();
+    let rows = night((7..17).flat_map(|at| (0..BATCH / 4).map(move |it| (it, at))));
+    load.stdin.as_mut().unwrap().write_all(rows.as_bytes()).unwrap();
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
+    let two_batches = format!("count\n{}\n", 2 * BATCH);
+    eventually("two batches are saved", || {
+        cluster.run(&count, b"").stdout == two_batches.as_bytes()
+    });
+    assert!(load.wait().unwrap().success());
+    has_only_true_times(&cluster, 10 * BATCH / 4).await;
+}
+
+#[tokio::test]
+async fn a_night_with_gaps_is_refused_until_the_flags_settle_it() {
+    let cluster = Cluster::start(1);
+    // It is sorted by local time, and the first meter lacks its second 02:00.
+    let mut readings = Vec::from_iter((6..18).flat_map(|at| (1..4).map(move |it| (it, at))));
+    readings.retain(|&it| it != (1, 12));
+    readings.sort_by_key(|&(meter, at)| (if (12..16).contains(&at) { at - 4 } else { at }, meter));
+    let rows = night(readings);
+    let numbered = rows.lines().skip(1).zip(1..).map(|(row, n)| format!("{row},{n}\n"));
+    let file = format!("meter,ts,truth,n\n{}", String::from_iter(numbered));
+    for (key, flags) in [(", PRIMARY KEY (meter, ts)", 2), (", PRIMARY KEY (n, ts)", 3), ("", 3)] {
+        new_table(&cluster, &format!(", n INT{key}")).await;
+        let all = [ZONE, EARLIER, "--series=meter"];
+        for given in 1..flags {
+            let next = all[given].split('=').next().unwrap();
+            says(load(&cluster, "a", file.as_bytes(), &all[..given]).unwrap_err(), next);
+        }
+        load(&cluster, "a", file.as_bytes(), &all[..flags]).unwrap();
+        has_only_true_times(&cluster, 35).await;
+    }
+}
+
+#[tokio::test]
+async fn a_times_own_zone_is_read_exactly_or_refused() {
+    let cluster = Cluster::start(1);
+    let twice =
+        ["01:30", "02:30", "02:30"].map(|it| format!("2025-10-26 {it} Europe/Vienna")).join("\n");
+    for (times, flags, last) in [
+        ("2025-10-26 02:30 CEST", &[ZONE][..], Ok("2025-10-26T00:30:00Z")),
+        ("2025-10-26 02:30 CET", &[ZONE], Ok("2025-10-26T01:30:00Z")),
+        ("2025-10-26 02:30 UTC", &[ZONE], Ok("2025-10-26T02:30:00Z")),
+        ("2026-07-01 12:00 IST", &["--zone=Asia/Kolkata"], Ok("2026-07-01T06:30:00Z")),
+        ("2026-07-01 12:00 CST", &[ZONE], Err("--zone")),
+        ("2025-10-26 02:30 Europe/Vienna", &[], Err("--repeated-hour")),
+        (&twice, &[], Ok("2025-10-26T01:30:00Z")),
+        ("2024-09-14 1:15:00 PM +02:00", &[], Ok("2024-09-14T11:15:00Z")),
+        ("2024-09-14 01:15:00 PM-05:00", &["--utc-plus=east"], Ok("2024-09-14T18:15:00Z")),
+        ("2024-09-14 13:15 CET+1", &["--utc-plus=east"], Err("--time-format")),
+        ("31.12.2016 23:59:60", &["--time-format=%d.%m.%Y %T"], Ok("2017-01-01T00:00:00Z")),
+    ] {
+        let found =
+            rows_of(&cluster, "ts TIMESTAMP PRIMARY KEY", "a", &format!("ts\n{times}\n"), flags)
+                .await;
+        match last {
+            Ok(last) => assert_eq!(found.unwrap()[times.lines().count() - 1], json!([last])),
+            Err(flag) => says(found.unwrap_err(), flag),
+        }
+    }
 }
 
 #[tokio::test]
@@ -97,7 +167,9 @@ async fn the_end_of_a_span_is_no_offset() {
     let cluster = Cluster::start(1);
     let rows = async |text, flags| rows_of(&cluster, "ts TIMESTAMP", "a", text, flags).await;
     let spans = "ts\n05/17/2024 08:00-09:00\n05/17/2024 09:00-10:00\n05/17/2024 10:00-11:00\n";
-    assert_eq!(rows(spans, &[ZONE]).await.unwrap()[0], json!(["2024-05-17T06:00:00Z"]));
+    says(rows(spans, &[ZONE]).await.unwrap_err(), "--after-dash");
+    let starts = rows(spans, &[ZONE, "--after-dash=end"]).await.unwrap();
+    assert_eq!(starts[0], json!(["2024-05-17T06:00:00Z"]));
     let either = "ts\n2024-05-17 04:00-05:00\n";
     says(rows(either, &[]).await.unwrap_err(), "--after-dash");
     assert_eq!(
@@ -108,9 +180,9 @@ async fn the_end_of_a_span_is_no_offset() {
         rows(either, &["--after-dash=offset"]).await.unwrap(),
         json!([["2024-05-17T09:00:00Z"]])
     );
-    let offsets = "ts\n2024-05-17 04:00-05:00\n2024-05-17 05:00-05:00\n";
+    let offsets = "ts\n2024-05-17T04:00-05:00\n2024-05-17T05:00-05:00\n";
     assert_eq!(rows(offsets, &[]).await.unwrap()[0], json!(["2024-05-17T09:00:00Z"]));
-    let late = format!("ts\n{}2024-05-17 22:00-23:00\n", "2024-05-17 00:00\n".repeat(20_000));
+    let late = format!("ts\n{}2024-05-17 08:00-09:00\n", "2024-05-17 00:00\n".repeat(20_000));
     says(rows(&late, &[]).await.unwrap_err(), "line 20002");
 }
 
@@ -156,6 +228,8 @@ async fn a_total_is_not_saved_as_a_reading() {
         ("a,1\nb,2\nGesamtverbrauch,3\n", "line 4"),
         ("a,1\nb,2\nAverage,1.5\n", "line 4"),
         ("Total,3\na,1\nb,2\n", "line 2"),
+        ("Total use,3\na,1\nb,2", "line 2"),
+        (&format!("all,{}\n{}", 4 * BATCH, "a,2\n".repeat(2 * BATCH as usize)), "line 2"),
         ("a,1\nb,2\nAverage,1.5\nTotal,3\n", "line 4"),
         ("a,1\na,2\na Total,3\nb,5\nb,6\nb Total,11\n", "line 4"),
         (&format!("{}Average,2\nTotal,16\n", "a,2\n".repeat(8)), "line 10"),

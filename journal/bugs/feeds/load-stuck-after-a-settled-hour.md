@@ -1,0 +1,11 @@
+# feeds/load-stuck-after-a-settled-hour
+
+**Found by** an independent check of the connectors.
+
+**Showed.** A file that grew by the hour was refused as changed, once later rows had overruled the flag.
+
+**Cause.** Other series settled a gap after its row had been saved.
+
+**Fix.** With known series, only a complete night overrules the flag, and there a true flag agrees with it.
+
+**Test.** The case, and `only_a_complete_night_overrules_the_flag`.
