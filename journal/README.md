@@ -118,6 +118,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [trimmed-digests](trimmed-digests.md) | Two replicas agree on a trimmed batch's new digest before either deletes a row. | Yes |
 | [what-clients-keep-open](what-clients-keep-open.md) | An erasure ends the staged batches and open results that may hold its rows. | Yes |
 | [looking-back](looking-back.md) | An erasure leaves a gap, and bars only the looks back that meet it. | Yes |
+| [times-of-snapshots](times-of-snapshots.md) | The leader stamps each entry, so `as_of` a time is exact or refused. | Yes |
 | [provisional-gaps](provisional-gaps.md) | A partition erases only once it has reported what the removal takes. | Yes |
 | [retention](retention.md) | A watermark for each table rises by the ledger's own time. | In part. A longer retention leaves a [floor](floors.md). |
 | [floors](floors.md) | Each span of snapshots has its own watermark, so a longer retention takes late batches. | Yes |

@@ -50,6 +50,8 @@ pub struct Config {
     /// Of about so many of the newest batches, in all shards together, a replica keeps five bytes each.
     /// It knows older ones only by their epochs.
     pub detailed_batches: u64,
+    /// Of so many of the newest snapshots, a replica keeps the time, in under four bytes each.
+    pub timed_snapshots: u64,
     /// How long a worker is silent before epochs are sealed without it.
     pub seal_without_after: Duration,
     /// How long a table that is dropped through this node can be brought back by `UNDROP TABLE`.
@@ -92,6 +94,7 @@ impl Config {
             reserved_bytes: None,
             epoch_batches: Self::USUAL_EPOCH_BATCHES,
             detailed_batches: Self::USUAL_DETAILED_BATCHES,
+            timed_snapshots: 500_000_000,
             seal_without_after: Duration::from_secs(60),
             undrop_grace: Self::USUAL_UNDROP_GRACE,
             catalog_bytes: None,

@@ -39,6 +39,7 @@ pub(crate) struct Node {
     /// By this a leader is found slow.
     pub machine_lag: SchedulingLag,
     pub peer_reports: PeerReports,
+    pub wall_time: crate::time::WallTime,
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
     /// A permit for each key whose owners it is changing.
@@ -103,6 +104,7 @@ impl Node {
             listings: Listings::default(),
             rivals: Rivals::default(),
             peer_reports: PeerReports::default(),
+            wall_time: Default::default(),
             sound_members: Mutex::default(),
             keys_in_flight: Semaphore::new(crate::directory::MOST_KEYS_IN_FLIGHT),
             isolation: Mutex::default(),

@@ -10,7 +10,7 @@ use tallyfold_model::{Result, RetentionWatermark, Snapshot, Table, TableId};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Ledger,
+    Config, Ledger,
     node::Node,
     rules::{Command, State},
     time::{self, Time},
@@ -229,8 +229,12 @@ async fn sweep(node: Arc<Node>) {
         let replica = incarnation.replica.clone();
         drop(incarnation);
         if replica.needs_sweep(&view) {
-            let detailed_batches = node.config.detailed_batches;
-            let swept = node.host.io(move || replica.sweep(&view, detailed_batches)).await;
+            let Config { detailed_batches, timed_snapshots, .. } = node.config;
+            let sweep = move || {
+                view.thin_stamps(timed_snapshots)?;
+                replica.sweep(&view, detailed_batches)
+            };
+            let swept = node.host.io(sweep).await;
             if let Err(error) = node.suspect_index(swept) {
                 node.interrupt(error);
             }

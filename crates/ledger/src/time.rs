@@ -4,9 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_host::{Uptime, rest};
-use tallyfold_model::{Error, NodeId, Result};
+use tallyfold_host::{Host, Uptime, rest};
+use tallyfold_model::{Error, NodeId, Result, Version};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -43,6 +44,28 @@ pub(crate) struct Time {
     pub retention_micros: i64,
 }
 
+/// What most voters' wall clocks showed at the last poll, and this machine's uptime then. The leader
+/// [stamps](crate::rules::Stamp) entries by it, so that its own clock may be wrong or jump.
+#[derive(Default)]
+pub(crate) struct WallTime(Mutex<Option<(i64, i64)>>);
+
+impl WallTime {
+    /// The time now, unless the last poll is too old to tell it.
+    pub fn now(&self, host: &Host) -> Option<i64> {
+        let (wall_micros, uptime_micros) = (*self.0.lock())?;
+        let age_micros = host.uptime().micros - uptime_micros;
+        (age_micros <= Moment::PRECISION_MICROS).then(|| wall_micros.saturating_add(age_micros))
+    }
+
+    /// Takes the voters' time, which was read at some moment since this machine had the uptime `asked`.
+    fn set(&self, host: &Host, agreed_micros: i64, asked: &Uptime) {
+        let (own_micros, uptime_micros) = (host.wall_clock_micros(), host.uptime().micros);
+        // This machine's clock is the more precise as long as it agrees with that.
+        let latest_micros = agreed_micros.saturating_add(uptime_micros - asked.micros);
+        *self.0.lock() = Some((own_micros.min(latest_micros).max(agreed_micros), uptime_micros));
+    }
+}
+
 pub(crate) fn start(node: &Arc<Node>) {
     node.serve(|node, _, AskClock| async move {
         Ok(Clocks { wall_micros: node.host.wall_clock_micros(), uptime: node.host.uptime() })
@@ -72,7 +95,7 @@ async fn keep_anchored(node: Arc<Node>) {
     }
 }
 
-/// Whether the last anchor is old, a token has expired since, or most wall clocks have something new to say.
+/// Whether the last anchor is old or of another leader, a token has expired since, or most wall clocks have something new to say.
 async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
     let own_wall_micros = node.host.wall_clock_micros();
     // The others are asked only on some cue, of which this machine's clock may be the wrong one.
@@ -86,7 +109,9 @@ async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
                 .state(|state| state.time.is_doubt_over(steady_micros, wall_micros, &state.shards))
     };
     let age_micros = now.steady_micros.saturating_sub(clock.anchored_micros);
+    let stamps_entries = node.state(|state| state.membership.version.has(Version::V13));
     age_micros >= ANCHOR_EVERY_MICROS
+        || stamps_entries && node.wall_time.now(&node.host).is_none()
         || has_a_token_expired(node, clock, age_micros)
         || has_cue && poll(node).await.is_ok_and(|(anchor, _)| is_news(anchor))
 }
@@ -151,7 +176,7 @@ fn voters(node: &Node) -> Result<Vec<NodeId>> {
 }
 
 async fn poll(node: &Node) -> Result<(Anchor, Time)> {
-    let voters = voters(node)?;
+    let (voters, began) = (voters(node)?, node.host.uptime());
     let ask = |&voter| async move {
         Some((voter, node.cluster.call(voter, AskClock, node.stretched(CLOCK_TIMEOUT)).await.ok()?))
     };
@@ -165,8 +190,10 @@ async fn poll(node: &Node) -> Result<(Anchor, Time)> {
     };
     let _ = timeout(node.stretched(STRAGGLERS_TIMEOUT), stragglers).await;
     let clock = node.state(|state| state.time.clock.clone());
-    agree(clock.as_deref(), &answers, voters.len())
-        .ok_or_else(|| Error::unavailable("too few voters tell the time"))
+    let (anchor, time) = agree(clock.as_deref(), &answers, voters.len())
+        .ok_or_else(|| Error::unavailable("too few voters tell the time"))?;
+    node.wall_time.set(&node.host, anchor.wall_micros, &began);
+    Ok((anchor, time))
 }
 
 fn agree(

@@ -115,10 +115,11 @@ impl Ledger {
         self.0.read_at_length(span.through, read).await
     }
 
-    /// A snapshot that held at most a minute before a time, in microseconds since 1970.
-    pub async fn snapshot_at(&self, micros: i64) -> Result<Snapshot> {
+    /// The first and the last snapshot that may have held at a time, in microseconds since 1970. The span is empty
+    /// if it is known which did.
+    pub async fn snapshots_at(&self, micros: i64) -> Result<Span> {
         let newest = self.newest().await?;
-        self.0.read_at_length(newest, move |view| view.snapshot_at(micros)).await
+        self.0.read_at_length(newest, move |view| view.snapshots_at(micros)).await
     }
 
     /// The producers that have lately sent a table rows from over a day ahead, if it has a retention.

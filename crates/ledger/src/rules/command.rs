@@ -110,6 +110,8 @@ pub enum Command {
     CompactCommit(Snapshot, CompactParts),
     /// Says that a shard's batches may have any `cluster_by` value again, since erased rows are coming back.
     WidenKeys(Shard),
+    /// The time at which the leader has proposed its entry. See [`super::Stamp`].
+    Stamp(i64),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -260,6 +262,7 @@ impl Command {
                 | Self::UnlessRevokedSince(_)
                 | Self::Anchor(_)
                 | Self::Note(_)
+                | Self::Stamp(_)
                 | Self::Expire(..)
         )
     }

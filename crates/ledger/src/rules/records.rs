@@ -140,6 +140,8 @@ pub trait Records {
     fn directory(&mut self) -> &mut impl Directory;
     /// Writes or deletes the note of a time by the wall clocks.
     fn note(&mut self, wall_micros: i64, note: Option<super::TimeNote>);
+    /// Writes a full page of stamps.
+    fn add_stamps(&mut self, stamps: super::StampPage);
     fn close(&mut self, closing: Closing);
     /// Does nothing if the epoch has been resealed before, so that all holders get the same manifest.
     fn reseal(&mut self, resealing: Resealing) -> Result<()>;

@@ -84,7 +84,7 @@ impl Command {
         match self {
             Self::Tagged(Tagged(command)) => command.since().max(Version::V12),
             Self::CompactCommit(..) => Version::V12,
-            Self::WidenKeys(..) => Version::V13,
+            Self::WidenKeys(..) | Self::Stamp(_) => Version::V13,
             Self::Once { change, .. } => change.since(),
             Self::CommitWith { clause, .. } => clause.since(),
             Self::Erase(_, step) => step.since(),

@@ -17,7 +17,7 @@
 //! | 13 | the layout of its pages |
 //! | 20, partition, last snapshot | an epoch's outline, in place of its timeline |
 //!
-//! After all tables come the moments, by their times.
+//! After all tables come the moments, by their times, and the pages of stamps, by their last snapshots.
 
 use std::ops::Range;
 
@@ -112,6 +112,10 @@ pub fn snapshot_in(key: &[u8]) -> Snapshot {
 
 pub fn moment(wall_micros: i64) -> Bytes {
     key(TableId(u32::MAX - 1), 0, &[&wall_micros.abs_diff(i64::MIN).to_be_bytes()])
+}
+
+pub fn stamps(last: Snapshot) -> Bytes {
+    key(TableId(u32::MAX - 1), 1, &[&last.0.to_be_bytes()])
 }
 
 pub fn resealing(shard: Shard, through: Snapshot) -> Bytes {

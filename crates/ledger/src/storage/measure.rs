@@ -124,6 +124,8 @@ impl Records for Open {
 
     fn note(&mut self, _: i64, _: Option<crate::rules::TimeNote>) {}
 
+    fn add_stamps(&mut self, _: crate::rules::StampPage) {}
+
     fn close(&mut self, _: Closing) {}
 
     fn reseal(&mut self, _: Resealing) -> Result<()> {

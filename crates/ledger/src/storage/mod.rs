@@ -31,6 +31,7 @@ mod replica;
 mod salvage;
 mod segments;
 mod spare_files;
+mod stamps;
 mod sweep;
 #[cfg(test)]
 mod tests;

@@ -2,12 +2,18 @@
 //!
 //! The times are those of the voters' wall clocks, since that is what a user means. Clocks that were
 //! wrong for a while have shown some times twice, and such a time names no snapshot.
+//!
+//! The last moment before a time leads to the [stamps](super::stamps) that settle it. Where those are gone, or were
+//! never made, the time lies between the snapshots of two moments.
 
 use chrono::{DateTime, SecondsFormat};
-use tallyfold_model::{Code, Error, Result, Snapshot};
+use tallyfold_model::{Code, Error, Result, Span};
 
 use super::{View, decode, encode, encoded_bytes, keys};
 use crate::rules::{Moment, TimeNote};
+
+/// A moment's snapshot is read before the clocks are, by at most so long.
+const READING_MICROS: i64 = 2_000_000;
 
 impl TimeNote {
     /// One that is not prolonged is just its moment, which is all that version 10 has stored.
@@ -28,8 +34,24 @@ impl TimeNote {
 }
 
 impl View {
-    /// The newest snapshot that is known to have held in the minute up to a time.
-    pub fn snapshot_at(&self, micros: i64) -> Result<Snapshot> {
+    /// See [`crate::Ledger::snapshots_at`].
+    pub fn snapshots_at(&self, micros: i64) -> Result<Span> {
+        let Moment { snapshot: after, .. } = self.moment_before(micros)?;
+        if let Some(stamped) = self.stamped_by(micros, after)? {
+            return Ok(stamped);
+        }
+        let later = micros.saturating_add(READING_MICROS);
+        for note in self.notes(micros.saturating_sub(TimeNote::LONGEST_MICROS), i64::MAX) {
+            let TimeNote { moment, idle_micros } = note?;
+            if later <= moment.wall_micros.saturating_add(idle_micros) && after <= moment.snapshot {
+                return Ok(Span { after, through: moment.snapshot });
+            }
+        }
+        Ok(Span { after, through: self.head.snapshot() })
+    }
+
+    /// The newest moment in the minute up to a time.
+    fn moment_before(&self, micros: i64) -> Result<Moment> {
         let (start, end) =
             (micros.saturating_sub(Moment::PRECISION_MICROS), micros.saturating_add(1));
         let latest = |note: Result<TimeNote>| {
@@ -57,7 +79,7 @@ impl View {
             it.steady_micros.abs_diff(last.steady_micros) > 2 * Moment::PRECISION_MICROS as u64
         };
         match moments.iter().find(|it| is_of_another_time(it)) {
-            None => Ok(last.snapshot),
+            None => Ok(*last),
             Some(Moment { snapshot, .. }) => refusal(format!(
                 "the clocks have shown that time twice, at snapshots {snapshot} and {}",
                 last.snapshot
@@ -79,13 +101,14 @@ fn spelled(micros: i64) -> String {
 #[cfg(test)]
 mod tests {
     use tallyfold_host::{Host, MemoryMachine};
-    use tallyfold_model::Version;
+    use tallyfold_model::{NodeId, Snapshot, Version};
 
     use super::*;
     use crate::{
         Storage,
+        consensus::Ballot,
         rules::{ClusterVersion, Command},
-        storage::{Replica, records::Additions},
+        storage::{LogId, Replica, records::Additions},
     };
 
     const SECOND: i64 = 1_000_000;
@@ -103,12 +126,41 @@ mod tests {
         }
 
         fn apply(&mut self, command: Command) -> Snapshot {
+            self.enter(vec![command])
+        }
+
+        fn enter(&mut self, commands: Vec<Command>) -> Snapshot {
             let before = self.0.clone();
             let mut additions = Additions::to(&before);
             self.1.0 += 1;
-            self.0.head.state.apply(self.1, command, &mut additions).unwrap().unwrap();
+            self.0.head.applied =
+                Some(LogId::new(Ballot { term: 1, node_id: NodeId(0) }, self.1.0));
+            let answers = self.0.head.state.apply_entry(self.1, commands, &mut additions).unwrap();
+            assert!(answers.iter().all(Result::is_ok));
             before.index.write(additions.writes().unwrap()).unwrap();
             self.1
+        }
+
+        /// Makes a change in each of these seconds, which is stamped with it if the flag is set.
+        fn change(&mut self, seconds: std::ops::Range<i64>, is_stamped: bool) -> Vec<Snapshot> {
+            let change = |micros: i64| {
+                if micros % (40 * SECOND) == 0 {
+                    let (wall_micros, steady_micros) = (micros - 1, micros - 1);
+                    self.apply(Command::Note(Moment {
+                        snapshot: self.1,
+                        wall_micros,
+                        steady_micros,
+                    }));
+                }
+                let stamp = is_stamped.then_some(Command::Stamp(micros));
+                self.enter(stamp.into_iter().chain([Command::Unlock(0)]).collect())
+            };
+            seconds.map(|second| second * SECOND).map(change).collect()
+        }
+
+        fn around(&self, second: i64) -> [Snapshot; 2] {
+            let span = self.0.snapshots_at(second * SECOND + SECOND / 2).unwrap();
+            [span.after, span.through]
         }
 
         /// Makes a change, and then only notes these seconds of steady time, under wall clocks that are so far behind.
@@ -122,8 +174,43 @@ mod tests {
         }
 
         fn at(&self, second: i64) -> Option<Snapshot> {
-            self.0.snapshot_at(second * SECOND).ok()
+            self.0.snapshots_at(second * SECOND).ok().map(|it| it.after)
         }
+    }
+
+    #[test]
+    fn a_time_names_its_very_snapshot_or_two_that_enclose_that() {
+        let mut story = Story::under(Version::V12);
+        let mut changes = story.change(0..100, false);
+        story.0.head.state.membership.version = ClusterVersion::at(Version::V13);
+        changes.extend(story.change(100..700, true));
+        changes.extend(story.change(700..703, false));
+        changes.extend(story.change(703..1000, true));
+        let check = |story: &Story, first_exact| {
+            for (second, &due) in (0..).zip(&changes) {
+                let [first, last] = story.around(second);
+                assert!(first <= due && due <= last && last.0 - first.0 < 90, "{second}");
+                let is_exact = first_exact <= second && !(699..703).contains(&second);
+                assert!(!is_exact || first == last, "{second}");
+            }
+        };
+        check(&story, 120);
+        story.0.thin_stamps(500).unwrap();
+        check(&story, 520);
+        assert_eq!(story.around(200), [changes[199], changes[239]]);
+    }
+
+    #[test]
+    fn a_stamp_takes_under_four_bytes() {
+        let stamp = |nth: u64| crate::rules::Stamp {
+            snapshot: Snapshot(nth + nth / 50),
+            wall_micros: Some(
+                1_800_000_000 * SECOND + (nth * 100_000 + nth.pow(3) * 7919 % 90_001) as i64,
+            ),
+        };
+        let all = Vec::from_iter((0..128).map(stamp)).into();
+        let (key, page) = crate::rules::StampPage { after: Snapshot::EMPTY, all }.pair().unwrap();
+        assert!(key.len() + page.len() < 4 * 128, "{}", key.len() + page.len());
     }
 
     #[test]

@@ -18,7 +18,7 @@ use super::{
     Identities, Index, Pair, Pairs, View, Writes, decode, directory::Amendments, encode, keys,
     keys::Keyed,
 };
-use crate::rules::{Closing, Directory, Record, Recorded, Records, Resealing, TimeNote};
+use crate::rules::{Closing, Directory, Record, Recorded, Records, Resealing, StampPage, TimeNote};
 
 /// The key of a record's identity, and its own.
 pub fn keys_of<E: Keyed>(shard: Shard, Record { entry, batches, .. }: &Record<E>) -> [Bytes; 2] {
@@ -316,6 +316,10 @@ impl Records for Additions<'_> {
 
     fn note(&mut self, wall_micros: i64, note: Option<TimeNote>) {
         self.time_notes.insert(keys::moment(wall_micros), note.map(|it| it.encode().into()));
+    }
+
+    fn add_stamps(&mut self, stamps: StampPage) {
+        self.time_notes.extend(stamps.pair().map(|(key, page)| (key, Some(page))));
     }
 
     fn close(&mut self, closing: Closing) {

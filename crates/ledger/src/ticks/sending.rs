@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::ReadPolicy;
-use tallyfold_model::{Error, Result, Snapshot};
+use tallyfold_model::{Error, Result, Snapshot, Version};
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
     time::{Instant, sleep, timeout},
@@ -193,12 +193,14 @@ async fn send(
     Ok((snapshot, answers))
 }
 
-/// What the leader puts before the commands of an entry, until it has seen that take effect.
+/// What the leader puts before the commands of an entry: its timeline, until it has seen that take effect, and the time.
 fn preamble(node: &Node, incarnation: &Incarnation) -> Vec<Command> {
     node.state(|state| {
         let timeline_id = (!state.timeline_ids.is_in(incarnation.timeline_id))
             .then_some(Command::TimelineId(incarnation.timeline_id));
-        timeline_id.into_iter().collect()
+        let stamp =
+            state.membership.version.has(Version::V13).then(|| node.wall_time.now(&node.host));
+        timeline_id.into_iter().chain(stamp.flatten().map(Command::Stamp)).collect()
     })
 }
 

@@ -319,7 +319,7 @@ impl Drop for Cluster {
 pub fn bytes_without_moments(index: &[u8]) -> usize {
     use tallyfold_ledger::storage::{frame, keys};
     let mut pairs: BTreeMap<Vec<u8>, Vec<u8>> = frame::first_value(index).unwrap().unwrap();
-    let moments = keys::moment(i64::MIN).to_vec()..=keys::moment(i64::MAX).to_vec();
+    let moments = keys::moment(i64::MIN).to_vec()..=keys::stamps(Snapshot(u64::MAX)).to_vec();
     pairs.retain(|key, _| !moments.contains(key));
     frame::seal(&pairs).len()
 }

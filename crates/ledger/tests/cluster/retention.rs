@@ -100,7 +100,7 @@ async fn an_idle_ledger_does_not_grow_with_its_notes_of_the_time() {
     let story = Story::keeping(3600).await;
     sleep(ms(900_000)).await;
     let ledger = story.cluster.ledger(0);
-    let at = async |seconds| ledger.snapshot_at(story.start + seconds * SECOND).await.unwrap();
+    let at = async |seconds| ledger.snapshots_at(story.start + seconds * SECOND).await.unwrap();
     assert_eq!(at(200_i64).await, at(500).await, "one note covers both times");
 }
 

@@ -26,7 +26,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_row_that_a_delete_has_not_tested_clears_no_meter", || spared(1).boxed_local()),
     ("a_survivor_is_found_in_an_outlined_epoch", || spared(14).boxed_local()),
     ("a_look_back_reads_a_column_in_its_former_type", || retyped().boxed_local()),
-    ("a_time_names_a_snapshot_of_the_minute_before", || by_time().boxed_local()),
+    ("a_time_names_the_snapshot_that_held", || by_time().boxed_local()),
+    ("a_time_without_stamps_is_refused_if_its_tables_changed", || unstamped().boxed_local()),
     ("outlined_epochs_are_counted_at_every_snapshot", || outlined().boxed_local()),
     ("a_row_from_the_future_keeps_no_other", || future("", ", expiry = 'row'").boxed_local()),
     ("nor_does_it_with_keys", || future(", PRIMARY KEY (meter, ts)", "").boxed_local()),
@@ -59,6 +60,7 @@ const SETUP: Setup = Setup {
     tune: |it| {
         it.ingest.erase_within = Duration::from_secs(6);
         (it.ledger.epoch_batches, it.ledger.detailed_batches) = (4, 0);
+        it.ledger.timed_snapshots = 0;
     },
 };
 
@@ -255,15 +257,39 @@ async fn by_time() -> Result<()> {
         let count = QueryRequest::new("SELECT count(*) FROM t");
         cluster.put(QueryRequest { as_of_micros: Some(micros), ..count })
     };
-    for time in saved.iter().map(|saved| saved + 5_000_000) {
-        let [least, most] =
-            [time - 60_000_000, time].map(|by| saved.partition_point(|&it| it < by));
-        let count = at(time).await?.rows[0][0].as_u64().context("no count")?;
-        ensure!((least..=most).contains(&(count as usize)), "{count} is not {least} to {most}");
+    for (batches, &time) in (1..).zip(&saved) {
+        for time in [time, time + 9_000_000] {
+            let rows = at(time).await?.rows;
+            ensure!(rows == [[batches]], "{rows:?} is not {batches}");
+        }
     }
     for (hours, code) in [(-1, Code::Expired), (1, Code::BadRequest)] {
         ensure!(at(saved[0] + hours * 3_600_000_000).await.is_err_and(|it| it.code == code));
     }
+    Ok(())
+}
+
+async fn unstamped() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    for table in ["quiet", "fed"] {
+        cluster.ask(&format!("CREATE TABLE {table} (n INT)"), None).await?;
+        cluster.save(table, "p", 0, "n\n1").await?;
+    }
+    sleep(Duration::from_secs(100)).await;
+    let mut times = Vec::new();
+    for seq in 1..200 {
+        cluster.save("fed", "p", seq, "n\n1").await?;
+        times.push(now_micros(&cluster).await?);
+        sleep(Duration::from_secs(1)).await;
+    }
+    cluster.save("quiet", "p", 1, "n\n1").await?;
+    let count = |table| {
+        let count = QueryRequest::new(format!("SELECT count(*) FROM {table}"));
+        cluster.put(QueryRequest { as_of_micros: Some(times[20]), ..count })
+    };
+    ensure!(count("quiet").await?.rows == [[1]]);
+    let refusal = count("fed").await.err().context("it is answered")?;
+    ensure!(refusal.code == Code::Expired && refusal.message.contains("one of the snapshots"));
     Ok(())
 }
 

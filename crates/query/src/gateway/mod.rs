@@ -2,6 +2,7 @@
 
 mod access;
 mod admitter;
+mod as_of_time;
 mod barrier;
 mod binding;
 mod bound;

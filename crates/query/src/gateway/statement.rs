@@ -6,7 +6,7 @@ use std::sync::{Arc, atomic::Ordering};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_host::{Class, Work};
 use tallyfold_ledger::Transaction;
-use tallyfold_model::{Catalog, Code, Error, Reason, Result, Right, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, Reason, Result, Right, Snapshot, Span};
 use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -57,9 +57,11 @@ impl Gateway {
         let asked = request.as_of.map_or(ReadAt::present(request.pinned), ReadAt::LookBack);
         let mut at = part.map_or(asked, |it| it.at);
         let answering = async {
+            let mut in_doubt = Span::default();
             if let (Some(micros), None) = (request.as_of_micros, part) {
-                let chosen = timeout_at(deadline, Box::pin(self.0.snapshot_at(micros))).await;
-                at = ReadAt::LookBack(chosen.map_err(|_| self.0.ledger.unanswered())??);
+                let chosen = timeout_at(deadline, Box::pin(self.0.snapshots_at(micros))).await;
+                in_doubt = chosen.map_err(|_| self.0.ledger.unanswered())??;
+                at = ReadAt::LookBack(in_doubt.after);
             }
             loop {
                 let stats = Stats::of(query, work.clone());
@@ -71,6 +73,15 @@ impl Gateway {
                 let last_ddl = statement.binding.committed.last_ddl;
                 let error = match statement.answer(plan).await {
                     Err(error) if Instant::now() < deadline => error,
+                    Ok(outcome) if !in_doubt.is_empty() => {
+                        let checking = Box::pin(self.0.require_alike(
+                            outcome.0.is_read,
+                            outcome.0.tables.clone(),
+                            in_doubt,
+                        ));
+                        timeout_at(deadline, checking).await.map_err(|_| request.too_late())??;
+                        return Ok(outcome);
+                    }
                     outcome => return outcome,
                 };
                 // A table may have been purged under it, and another have taken the name in the same commit.

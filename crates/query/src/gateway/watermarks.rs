@@ -228,16 +228,6 @@ impl Run<'_> {
 }
 
 impl Shared {
-    /// The snapshot that a time stands for.
-    pub(super) async fn snapshot_at(&self, micros: i64) -> Result<Snapshot> {
-        /// A client that means the present has a clock of its own.
-        const SKEW_MICROS: i64 = 5_000_000;
-        if micros > self.tree.host.wall_clock_micros().saturating_add(SKEW_MICROS) {
-            return Err(Error::new(Code::BadRequest, "as_of: that time has yet to come"));
-        }
-        self.ledger.snapshot_at(micros).await
-    }
-
     /// The shards of a table at a snapshot, under that very watermark.
     pub(super) fn shards(&self, table: &Table, at: Snapshot) -> Result<Statuses> {
         if Transaction::is_pending(table.id) {

@@ -1,4 +1,4 @@
-"""`as_of` takes a time over HTTP, in SET and in `verify`, and names a snapshot that held at most a minute before."""
+"""`as_of` takes a time over HTTP, in SET and in `verify`, and names the snapshot that held then."""
 # Nightly: it takes longer than a few seconds.
 import subprocess
 import time

@@ -10,6 +10,8 @@ from .world import NEVER, is_whole_census
 
 MOST_REMOVALS = 512  # Beyond that, neighbouring ones are remembered as one.
 MOST_LAG_S = 60
+# A leader whose own clock is wrong has the others' time only as exactly as they answer.
+SKEW_S = 2
 SURELY_ERASED_S = 30
 
 Removal = collections.namedtuple("Removal", "born died where")
@@ -127,7 +129,7 @@ def times(world, verdict):
         elif event["status"] != 200:
             verdict.check([20], faults and event["status"] == 410 or time < began + MOST_LAG_S, event, "a time was refused though there was no outage")
         elif not any("clocks" in fault and fault["aim"] == "all" for fault in faults):
-            is_stale = world.has_changed("readings", event["snapshot"], world.seen.before(time - MOST_LAG_S))
+            is_stale = world.has_changed("readings", event["snapshot"], world.seen.before(time - (SKEW_S if faults else 0)))
             is_later = any(save["start"] > time and save["snapshot"] <= event["snapshot"] for save in saves if world.saves[save["table"], save["producer"], save["seq"]][0] is save)
-            verdict.check([20], not is_stale, event, "the snapshot for a time had ceased to hold over a minute before")
+            verdict.check([20], not is_stale, event, "the snapshot for a time lacks a change that was confirmed before it")
             verdict.check([20, 47], not is_later, event, "the snapshot for a time has a batch that was sent later")

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyfold_model::{Code, Error, Result, Snapshot, TableId};
+use tallyfold_model::{Code, Error, Result, Snapshot, TableId, Version};
 
 use super::State;
 use crate::rules::{
@@ -12,6 +12,7 @@ use crate::rules::{
     membership::{Membership, MembershipChange},
     records::Records,
     refusals::dropped,
+    stamps::Stamp,
     versions::ClusterVersion,
 };
 
@@ -30,6 +31,11 @@ impl State {
         if let Some(last) = commands.iter().position(|command| command.ends_entry(&self.tokens)) {
             commands.truncate(last + 1);
         }
+        let last_change = self.extension.idleness.since;
+        let wall_micros = commands.iter().find_map(|command| match *command {
+            Command::Stamp(micros) => Some(micros),
+            _ => None,
+        });
         let mut commands = Vec::from_iter(commands.into_iter().enumerate());
         // What the leader has put at the head of the entry stays there.
         let first = commands.iter().position(|(_, command)| command.may_add_batches());
@@ -38,6 +44,9 @@ impl State {
         }
         let apply = |(nth, command)| Ok((nth, self.apply(at, command, records)?));
         let answers: BTreeMap<_, _> = commands.into_iter().map(apply).collect::<Result<_>>()?;
+        if self.extension.idleness.since == at && self.membership.version.has(Version::V13) {
+            self.extension.stamps.add(last_change, Stamp { snapshot: at, wall_micros }, records);
+        }
         Ok(answers.into_values().collect())
     }
 
@@ -64,7 +73,7 @@ impl State {
             Command::Tagged(_) | Command::CompactCommit(..) => {
                 return self.apply(at, command.spelt_out(), records);
             }
-            Command::TimelineId(_) | Command::UnlessRevokedSince(_) => {}
+            Command::TimelineId(_) | Command::UnlessRevokedSince(_) | Command::Stamp(_) => {}
             Command::Appeal(appeal) => {
                 let was_stopped = self.timeline_ids.check().is_err();
                 self.timeline_ids.hear(at, appeal);

@@ -8,7 +8,7 @@ use tallyfold_model::{Snapshot, TableId, Version};
 use super::State;
 use crate::rules::{
     cascaded_views::CascadedViews, expiries::Expiries, gaps::Gaps, moments::Idleness,
-    removals::WaitingDeletions, used_identities::UsedIdentities,
+    removals::WaitingDeletions, stamps::StampPage, used_identities::UsedIdentities,
 };
 
 /// What the ledger keeps only once version 11 is active. A rule must not change it before then.
@@ -26,6 +26,9 @@ pub struct Extension {
     pub(super) waiting_deletions: BTreeMap<TableId, Arc<WaitingDeletions>>,
     pub(super) idleness: Idleness,
     pub(super) used_identities: BTreeMap<TableId, UsedIdentities>,
+    /// Those that have yet to fill a page. There are none before version 13.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    pub(super) stamps: StampPage,
 }
 
 impl State {
@@ -43,6 +46,14 @@ impl State {
     pub(super) fn note_change(&mut self, at: Snapshot) {
         if self.is_extended() {
             self.extension.idleness.since = at;
+        }
+    }
+
+    /// The stamps that the index lacks, which reach to the newest change.
+    pub(crate) fn newest_stamps(&self) -> StampPage {
+        match self.extension.stamps.all.is_empty() {
+            true => StampPage { after: self.extension.idleness.since, ..StampPage::default() },
+            false => self.extension.stamps.clone(),
         }
     }
 
