@@ -70,6 +70,12 @@ impl Story {
         self.feeds.insert(node, feed).inspect(|old| old.abort());
     }
 
+    /// Has the other workers follow too, so that they can say that they have no manifest.
+    fn follow_all(&mut self) {
+        let others = Vec::from_iter((0..12).filter(|it| !self.holders.contains(it)));
+        others.into_iter().for_each(|worker| self.follow(worker));
+    }
+
     fn kill(&mut self, node: u32) {
         self.cluster.kill(node);
         self.feeds.remove(&node).inspect(|feed| feed.abort());
@@ -405,6 +411,7 @@ async fn manifests_stay_for_as_long_as_rows_are_quarantined() {
 /// No store could give the manifests again, since every third batch of each epoch has expired.
 async fn story_with_irreplaceable_manifests() -> Story {
     let mut story = Story::new(Some(20_000)).await;
+    story.follow_all();
     story.save(0..30, |seq| if seq % 3 == 0 { 0 } else { 3600 }).await;
     sleep(ms(30_000)).await;
     assert!(story.live().len() == 20 && story.sealed_batches() > 10);
@@ -498,6 +505,7 @@ async fn copies_that_pass_from_a_former_holder_during_the_search_are_not_lost() 
 #[tokio::test(start_paused = true)]
 async fn manifests_that_cannot_be_read_make_no_batch_lost_that_a_store_holds() {
     let mut story = Story::new(None).await;
+    story.follow_all();
     story.save(0..20, |_| 0).await;
     sleep(ms(5000)).await;
     for holder in &story.holders {
