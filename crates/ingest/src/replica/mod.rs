@@ -16,6 +16,7 @@ mod marks;
 pub(crate) mod pacing;
 mod peers;
 mod quarantine;
+mod readmitters;
 mod released;
 mod remains;
 mod repair;
@@ -161,6 +162,7 @@ impl Replica {
         replica.serve_segments();
         replica.serve_remains();
         replica.serve_quarantined();
+        replica.serve_readmitters();
         replica.serve_summaries();
         replica.serve_marks();
         host.spawn(replica.clone().keep_following());

@@ -145,6 +145,7 @@ impl Sweep<'_> {
     async fn readmit(&self, through: Snapshot) -> Result<()> {
         let Replica { net, store, .. } = self.replica;
         if store.awaits_readmission(self.shard) && store.lacking_count(self.shard) > 0 {
+            self.require_no_other_readmitter().await?;
             self.require_no_better_copy(through).await?;
             let retracted =
                 net.call(self.ledger()?, &Readmit(self.shard), CORRECTION_TIMEOUT).await?;
@@ -167,13 +168,7 @@ impl Sweep<'_> {
         lacking.retain(|batch| batch.snapshot <= through);
         for holder in self.peers() {
             let inventory = net.call(holder, &request, self.timeout).await;
-            let inventory = inventory.map_err(|error| {
-                let message = format!(
-                    "`readmit` waits for {holder}, which may have better copies and does not answer; \
-                     if its disk is gone, start it on an empty one"
-                );
-                Error::new(error.code, message)
-            })?;
+            let inventory = inventory.map_err(|error| Self::awaiting(holder, &error))?;
             if lacking.iter().any(|batch| inventory.holds(batch.snapshot, batch.attempt)) {
                 return Err(Error::unavailable(format!(
                     "{holder} has better copies than the old files"
@@ -181,6 +176,18 @@ impl Sweep<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Why `readmit` cannot go on, after a call to another holder has failed.
+    pub(super) fn awaiting(holder: NodeId, error: &Error) -> Error {
+        let message = match error.code {
+            Code::Unsupported => "`readmit` waits for `cluster finalize`".into(),
+            _ => format!(
+                "`readmit` waits for {holder}, which may have better copies and does not answer; \
+                 if its disk is gone, start it on an empty one"
+            ),
+        };
+        Error::new(error.code, message)
     }
 
     fn ledger(&self) -> Result<NodeId> {

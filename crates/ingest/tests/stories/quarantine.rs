@@ -690,6 +690,33 @@ async fn old_files_are_readmitted_only_with_a_loss_that_answers_name() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_one_replica_readmits_its_files_although_all_are_ordered_to() {
+    let mut cluster = past_with_negative_row().await;
+    let mut disks = Vec::new();
+    for worker in REPLICAS {
+        let mut disk = cluster.machine(worker).image();
+        let segment = disk.files.keys().find(|path| path.ends_with(".segment")).unwrap();
+        disk.files.insert(format!("{}/readmit", segment.rsplit_once('/').unwrap().0), Vec::new());
+        disks.push(disk);
+        erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+    }
+    let machines = REPLICAS.map(|worker| cluster.kill(worker));
+    for ((worker, machine), disk) in REPLICAS.into_iter().zip(machines).zip(disks) {
+        cluster.start(worker, machine.restart_from(disk)).await;
+    }
+    assert!(rows_taken_back(&cluster).await.is_some());
+    let table = cluster.ledger(0).catalog().table("t").unwrap().clone();
+    let (_, entry) = cluster.ledger(0).find(table.id, &batch(BATCHES)).await.unwrap().unwrap();
+    let mut digests = Vec::new();
+    for store in REPLICAS.map(|worker| cluster.store(worker)) {
+        let mut copies = store.read(store.shards()[0], vec![(&entry).into()], usize::MAX).await;
+        digests.push(copies.remove(0).unwrap().trimmed);
+    }
+    assert!(digests.iter().all(|it| *it == digests[0]), "{digests:?}");
+    assert_eq!(table.real_losses().count(), 1);
+}
+
 /// Two replicas are put back from before an erasure, and the first is ordered to readmit its files. Gives the
 /// machine of the third, which is down.
 async fn order_readmission_beside_a_sound_replica(cluster: &mut Cluster) -> MemoryMachine {

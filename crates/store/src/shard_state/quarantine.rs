@@ -46,6 +46,8 @@ pub enum Readmission {
     #[default]
     Unordered,
     Ordered,
+    /// Other holders that have such an order are told to wait.
+    Intended,
     /// The ledger has it, so that answers will say that they may be wrong.
     Recorded,
 }

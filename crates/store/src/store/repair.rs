@@ -56,7 +56,23 @@ impl Store {
 
     /// Whether an operator has ordered old files of a shard to count again, which the ledger has yet to hear.
     pub fn awaits_readmission(&self, shard: Shard) -> bool {
-        self.inspect(shard, |it| it.quarantine.readmission) == Some(Readmission::Ordered)
+        let readmission = self.inspect(shard, |it| it.quarantine.readmission);
+        matches!(readmission, Some(Readmission::Ordered | Readmission::Intended))
+    }
+
+    /// Says whether it intends to carry that order out now.
+    pub fn intend_readmission(&self, shard: Shard, is_intended: bool) {
+        if let Ok(folder) = self.folder(shard)
+            && let readmission @ (Readmission::Ordered | Readmission::Intended) =
+                &mut folder.shard_state.lock().quarantine.readmission
+        {
+            *readmission = if is_intended { Readmission::Intended } else { Readmission::Ordered };
+        }
+    }
+
+    /// Whether it intends to, or is doing so.
+    pub fn is_readmitting(&self, shard: Shard) -> bool {
+        self.inspect(shard, |it| it.quarantine.readmission) >= Some(Readmission::Intended)
     }
 
     /// Says that the ledger has heard of that order, so that it is carried out. The `retracted` batches come
