@@ -109,17 +109,26 @@ async fn an_erasure_of_later_times_leaves_a_pin_its_marks() {
 async fn a_key_that_one_batch_has_in_two_tiles_counts_once() {
     const DAY: i64 = TimeSpan::MICROS_PER_DAY;
     let config =
-        StoreConfig { tile_rows: 100, masks_budget_bytes: 16 << 10, ..crate::world::tiny() };
+        StoreConfig { tile_rows: 2000, masks_budget_bytes: 512 << 10, ..crate::world::tiny() };
     let (mut model, mut replica) =
         start(StoreConfig { block_rows: 1 << 20, segment_batches: 1, ..config }).await;
     model.key_by_date();
-    let backfill = (0..8).map(|day| (day, day)).chain([(0, 7)]);
-    for rounds in [vec![(20, 20)], backfill.collect()] {
+    // Meters in a row would be cheaper to store as a copy, which is one tile.
+    let meters = Vec::from_iter((0..1100i64).map(|nth| nth.pow(3) * 7919 % 1_000_000_007));
+    // Each round is a day, and the day on which it was read.
+    let backfill = Vec::from_iter((0..18).map(|day| (day, day)).chain([(19, 18), (0, 19)]));
+    for rounds in [vec![(20, 20)], backfill] {
         model.newest.0 += 1;
-        let all = rounds.into_iter().flat_map(|round| (0..METERS).map(move |meter| (meter, round)));
-        let rows = all.zip(model.newest.0 as i64 * 1000..).map(|((meter, (day, read)), value)| {
-            Row { value, meter, time: day * DAY, version: Some(read * DAY), district: 0 }
-        });
+        let all =
+            rounds.into_iter().flat_map(|round| meters.iter().map(move |&meter| (meter, round)));
+        let rows =
+            all.zip(model.newest.0 as i64 * 100_000..).map(|((meter, (day, read)), value)| Row {
+                value,
+                meter,
+                time: day * DAY,
+                version: Some(read * DAY),
+                district: 0,
+            });
         replica.put(model.save(0, rows.collect())).await;
         replica.feed(&model);
         rest().await;
