@@ -30,5 +30,6 @@ mod shell;
 mod slow_nodes;
 mod upgrade;
 mod upgrade_from_version_11;
+mod upgrade_from_version_12;
 mod upgrade_mishaps;
 mod verify;
