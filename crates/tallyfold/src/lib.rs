@@ -52,7 +52,7 @@ enum Command {
     /// Ask queries, in a shell or from a script
     Sql(shell::Args),
     /// Add the rows of files to a table
-    Load(load::Args),
+    Load(Box<load::Args>),
     /// Save each record of a Kafka topic in a table, exactly once
     Kafka(Box<kafka::Args>),
     /// Write the newest snapshot to a folder or S3 as Parquet, or bring such a backup up to date
@@ -81,7 +81,7 @@ pub fn run() -> ExitCode {
         Command::Certs(args) => security::certs::run(args),
         Command::Token(args) => on_all_cores(security::tokens::run(args)),
         Command::Sql(args) => return exit_code(on_all_cores(shell::run(args))),
-        Command::Load(args) => on_all_cores(load::run(args)),
+        Command::Load(args) => on_all_cores(load::run(*args)),
         Command::Kafka(args) => on_all_cores(kafka::run(*args)),
         Command::Backup(args) => on_all_cores(backup::save::run(args)),
         Command::Restore(args) => on_all_cores(backup::restore::run(args)),

@@ -40,7 +40,15 @@ pub fn columns(content: &Content, dialect: &Dialect) -> Result<Guesses> {
         Content::Text { opening, .. } => {
             // This stops well short of the opening's last row, which may be cut off.
             let sample = sample::columns(opening, OPENING_BYTES / 2, dialect);
-            sample.iter().map(|column| (column.name.clone(), of_column(column, dialect))).collect()
+            let has_values = sample.iter().any(|column| !column.cells.is_empty());
+            let guess = |column| {
+                ensure!(
+                    has_values,
+                    "the file has no value to guess a type from; give each with --type"
+                );
+                of_column(column, dialect)
+            };
+            sample.iter().map(|column| (column.name.clone(), guess(column))).collect()
         }
     };
     for folder in dialect.folder_columns() {

@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, OnceCell, RefCell},
+    collections::VecDeque,
     mem::replace,
     pin::pin,
 };
@@ -119,18 +120,19 @@ impl<'a> Load<'a> {
 
         // An interrupted run leaves gaps, fewer than its jobs. They are filled only once the rows
         // after them have proved to be where they were.
-        let mut gaps = Vec::new();
+        let mut gaps = VecDeque::new();
         let is_last = |it: &Ready| it.batch.rows.start >= last_known;
         let earlier = stream::try_unfold((&mut batches, known.is_empty()), async |(all, ended)| {
             let next = if ended { None } else { all.try_next().await? };
             Ok(next.map(|batch| (is_last(&batch), batch)).map(|(last, it)| (it, (all, last))))
         });
         let earlier = earlier.try_filter_map(|it| {
-            if known.contains_key(&it.batch.rows.start) || gaps.len() == MOST_JOBS {
+            if known.contains_key(&it.batch.rows.start) {
                 return ready(Ok(Some(it)));
             }
-            gaps.push(it);
-            ready(Ok(None))
+            // A give-up may leave more. They keep their order, since they may share keys.
+            gaps.push_back(it);
+            ready(Ok(if gaps.len() > MOST_JOBS { gaps.pop_front() } else { None }))
         });
         self.send(earlier, saved).await?;
         self.send(stream::iter(gaps).map(Ok).chain(batches), saved).await

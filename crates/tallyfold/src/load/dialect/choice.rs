@@ -1,11 +1,11 @@
 //! Which columns a file's fields become: some may be left out, and a date and a time of day may be joined.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use tallyfold_model::{Column, ColumnType, TableSpec};
 
-use super::{column_named, is_null_word};
+use super::{column_named, is_null_word, members};
 
 #[derive(Clone, Default, clap::Args)]
 #[group(skip)]
@@ -16,6 +16,9 @@ pub struct Choice {
     /// Make one column of two that have a date and a time of day, as in 'ts=Date,Start Time'; may be repeated
     #[arg(long = "join-time", value_name = "COLUMN=DATE,TIME", value_parser = join_named)]
     joins: Vec<(String, [String; 2])>,
+    /// The names to leave out that a file has exactly so. They mean no other field.
+    #[arg(skip)]
+    spelled: Vec<String>,
 }
 
 /// A column that is loaded.
@@ -43,6 +46,13 @@ impl Choice {
     /// Whether every field is a column as it stands.
     pub fn takes_all(&self) -> bool {
         self.named().next().is_none()
+    }
+
+    /// Notes the names in the opening of NDJSON, whose fields may differ only in case.
+    pub fn note_members(&mut self, opening: &[u8]) {
+        let lines = opening.split(|&byte| byte == b'\n').take_while(|_| !self.leave_out.is_empty());
+        let names = BTreeSet::from_iter(lines.filter_map(members).flatten().map(|it| it.0));
+        self.spelled = self.leave_out.iter().filter(|&it| names.contains(it)).cloned().collect();
     }
 
     fn named(&self) -> impl Iterator<Item = &String> {
@@ -79,7 +89,9 @@ impl Choice {
     pub fn columns(&self, fields: &[impl AsRef<str>]) -> Result<Vec<Chosen>> {
         let mut columns = Vec::new();
         for (field, own) in fields.iter().map(AsRef::as_ref).enumerate() {
-            if !self.named().any(|it| is_same(it, own)) {
+            let is_meant =
+                |name: &String| name == own || is_same(name, own) && !self.spelled.contains(name);
+            if !self.named().any(is_meant) {
                 columns.push(Chosen { name: own.into(), field, clock: None });
             }
             for (name, [date, clock]) in &self.joins {

@@ -188,6 +188,8 @@ impl Dialect {
                     dialect.layout = Layout::of(opening, &args.layout, headed.as_ref(), &folders)?;
                     args.choice.check(&dialect.layout.names)?;
                     dialect.columns = args.choice.columns(&dialect.layout.names)?;
+                } else {
+                    dialect.choice.note_members(&opening[..opening.len().min(SAMPLE_BYTES)]);
                 }
                 let sample = sample::columns(opening, SAMPLE_BYTES, &dialect);
                 let is_decoded = encoding.is_none() && str::from_utf8(opening).is_ok();

@@ -242,6 +242,14 @@ impl Times {
             })?,
             None => offset_at(&word, clock, zone, hour)?,
         };
+        ensure!(
+            clock
+                .checked_sub(SignedDuration::from_secs(offset.seconds().into()))
+                .is_ok_and(|it| it.year() > 0),
+            "{word:?} in {} lies outside the years 1 to 9999 in UTC. If it stands for no time, add \
+             --null '{word}', or else write a Z after it",
+            zone.0
+        );
         Ok(format!("{clock}{offset}").into())
     }
 }

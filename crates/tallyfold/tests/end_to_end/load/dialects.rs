@@ -239,6 +239,15 @@ async fn a_tables_name_is_read_as_sql_reads_it() {
 }
 
 #[tokio::test]
+async fn a_header_alone_gives_no_types_and_a_namesake_is_not_left_out() {
+    let cluster = Cluster::start(1);
+    says(load(&cluster, "a", b"day,kwh\n", &[]).unwrap_err(), "--type");
+    let both = "{\"Name\": \"Ada\", \"name\": \"m1\"}\n{\"name\": \"m2\"}\n";
+    let rows = rows_of(&cluster, "name TEXT", "a", both, &["--leave-out=Name"]).await;
+    assert_eq!(rows.unwrap(), json!([["m1"], ["m2"]]));
+}
+
+#[tokio::test]
 async fn a_declared_type_is_not_taken_for_a_guess() {
     let cluster = Cluster::start(1);
     cluster.ask("CREATE TABLE t (wh BIGINT)").await;

@@ -130,6 +130,8 @@ async fn a_times_own_zone_is_read_exactly_or_refused() {
         ("2025-10-26 02:30 CET", &[ZONE], Ok("2025-10-26T01:30:00Z")),
         ("2025-10-26 02:30 UTC", &[ZONE], Ok("2025-10-26T02:30:00Z")),
         ("2026-07-01 12:00 IST", &["--zone=Asia/Kolkata"], Ok("2026-07-01T06:30:00Z")),
+        ("9999-12-31 23:00", &[ZONE], Ok("9999-12-31T22:00:00Z")),
+        ("9999-12-31 23:00", &["--zone=America/New_York"], Err("a Z after it")),
         ("2026-07-01 12:00 CST", &[ZONE], Err("--zone")),
         ("2025-10-26 02:30 Europe/Vienna", &[], Err("--repeated-hour")),
         (&twice, &[], Ok("2025-10-26T01:30:00Z")),
