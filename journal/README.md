@@ -228,6 +228,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | --- | --- | --- |
 | [loader](loader.md) | A file's batches are named by its name, its first row and their position. | Yes |
 | [file-dialects](file-dialects.md) | `load` works out how a file is written, and stops where two readings fit. | Yes |
+| [load-without-guesses](load-without-guesses.md) | A night is settled whole by a file's order, or counted as `--repeated-hour` says. | Yes |
 | [exports-that-mislead](exports-that-mislead.md) | `load` settles autumn's repeated hour by the file's order, and stops at totals and spans. | Yes |
 | [tools-and-declarations](tools-and-declarations.md) | A tool's batch names the declaration on which it rests. | Yes |
 | [kafka](kafka.md) | The consumer's offsets are in the ledger, and a commit compares and swaps them. | Yes |
