@@ -234,6 +234,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [kafka](kafka.md) | The consumer's offsets are in the ledger, and a commit compares and swaps them. | Yes |
 | [messages-and-exports](messages-and-exports.md) | Arrays, Protobuf and changes go through a staging table, and `load` joins a date to its time. | Yes |
 | [kafka-fingerprints](kafka-fingerprints.md) | A hash of the last record tells whether a log is still the same. | Yes |
+| [kafka-identity](kafka-identity.md) | One thing names the row that a record changes, and one rewriter checks the fields of every format. | Yes |
 | [backup](backup.md) | A backup is Parquet that also keeps each row's batch and the removed identities. | Yes |
 | [incremental-backups](incremental-backups.md) | A keyed table's files have all versions, and the ledger says which files a removal has touched. | Yes |
 | [earlier-backups](earlier-backups.md) | Replaced backups stay for a week, and share their files. | Yes |

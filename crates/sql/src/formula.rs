@@ -30,7 +30,8 @@ pub struct Formula {
 }
 
 impl Formula {
-    /// One whose value is cast to the type with this name.
+    /// One whose value is cast to the type with this name, unless it is a text. The rules for a batch read that, since a
+    /// cast would drop the offset of a time.
     pub fn new(planner: &Planner, sql: &str, type_name: &str) -> Result<Self> {
         let mut inputs = Vec::new();
         let (spec, fragments) = guarded(sql, || {
@@ -51,9 +52,14 @@ impl Formula {
             let spec = TableSpec::plain("t", (0..inputs.len()).map(text).collect());
             let table = Arc::new(Table::new(TableId(0), Snapshot::EMPTY, spec.clone()));
             let catalog = Catalog { tables: [(table.id, table)].into(), ..Catalog::default() };
-            let select = format!("SELECT ({})::{type_name} FROM t LIMIT 1", syntax::sql_of(&value));
-            let query =
-                planner.query(syntax::parse_query(&select)?, &Names::of_view(&catalog, None))?;
+            let plan = |cast: &str| {
+                let select = format!("SELECT ({}){cast} FROM t LIMIT 1", syntax::sql_of(&value));
+                planner.query(syntax::parse_query(&select)?, &Names::of_view(&catalog, None))
+            };
+            let mut query = plan("")?;
+            if query.columns[0].type_name() != ColumnType::Text.to_string() {
+                query = plan(&format!("::{type_name}"))?;
+            }
             Ok((spec, query.fragments))
         })?;
         let [Fragment { shape: Shape::Rows { columns, .. }, .. }] = &fragments[..] else {

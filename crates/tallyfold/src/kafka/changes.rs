@@ -6,18 +6,18 @@
 use std::collections::BTreeSet;
 
 use arrow::array::{AsArray, RecordBatch};
-use tallyfold_model::Column;
-
-use super::mapping::Source;
 
 pub const TOMBSTONE: &str = "it is a tombstone, which only --envelope can save";
 
-/// The placeholder as a text, as bytes in Base64 and in hexadecimal, and as an `hstore`.
-const PLACEHOLDERS: [&str; 4] = [
+/// The placeholder as a text, as bytes in Base64 and in hexadecimal, as a UUID, as an array of numbers, and as an `hstore`.
+/// The last two lack their brackets, quotes and white space.
+const PLACEHOLDERS: [&str; 6] = [
     "__debezium_unavailable_value",
     "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==",
     "5f5f646562657a69756d5f756e617661696c61626c655f76616c7565",
-    r#"{"__debezium_unavailable_value":"__debezium_unavailable_value"}"#,
+    "b68a35a7-17ad-35b3-af2a-ae46edb4545a",
+    "95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97,98,108,101,95,118,97,108,117,101",
+    "__debezium_unavailable_value:__debezium_unavailable_value",
 ];
 
 /// Debezium's operations for a deletion and a truncation.
@@ -27,26 +27,32 @@ const REMOVING: &[&str] = &["d", "t"];
 pub fn check_values_are_given(rows: &RecordBatch) -> Result<(), String> {
     for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()) {
         let mut texts = values.as_string_opt::<i32>().into_iter().flatten().flatten();
-        if texts.any(|text| PLACEHOLDERS.contains(&text)) {
-            return Err(format!(
-                "column {:?}: Debezium has left out a value that did not change; \
-                 give the source table REPLICA IDENTITY FULL",
-                field.name()
-            ));
-        }
+        texts.try_for_each(|text| check_is_given(field.name(), text))?;
     }
     Ok(())
 }
 
-/// Fails if a mark beside the fields that fill `columns` says that they were deleted, unless a column keeps such
-/// a mark. `is_among` says whether the field at a path has one of some values.
-pub fn check_is_no_deletion(
-    columns: &[(&Column, Source)],
-    is_among: impl Fn(&[String], &[&str]) -> bool,
-) -> Result<(), String> {
-    let paths = || columns.iter().filter_map(|(_, source)| source.path());
+/// The same for one text, which may be the JSON of an array or an object.
+pub fn check_is_given(name: &str, text: &str) -> Result<(), String> {
+    let bare = || text.bytes().filter(|it| !b"[]{}\" \t\r\n".contains(it));
+    if PLACEHOLDERS.contains(&text)
+        || text.starts_with(['[', '{']) && PLACEHOLDERS.iter().any(|it| bare().eq(it.bytes()))
+    {
+        return Err(format!(
+            "{name:?}: Debezium has left out a value that did not change; \
+             give the source table REPLICA IDENTITY FULL"
+        ));
+    }
+    Ok(())
+}
+
+/// The path of a field, and the values by which that says that its row was deleted.
+pub type Mark = (Vec<String>, &'static [&'static str]);
+
+/// The marks that may stand beside the fields at some paths. There are none if one of those fields keeps such a mark.
+pub fn deletion_marks<'p>(paths: impl Iterator<Item = &'p [String]> + Clone) -> Vec<Mark> {
     let mut marks = BTreeSet::new();
-    for path in paths() {
+    for path in paths.clone() {
         for (depth, name) in path.iter().enumerate() {
             let outer = &path[..depth];
             marks.extend([(outer, "__deleted", &["true"][..]), (outer, "__op", REMOVING)]);
@@ -55,15 +61,7 @@ pub fn check_is_no_deletion(
             }
         }
     }
-    let marks = marks.into_iter().map(|(outer, name, set)| ([outer, &[name.into()]].concat(), set));
-    let (kept, others): (Vec<_>, Vec<_>) =
-        marks.partition(|(mark, _)| paths().any(|path| path == mark));
-    match others.iter().find(|(mark, values)| kept.is_empty() && is_among(mark, values)) {
-        Some((mark, _)) => Err(format!(
-            "the field {0:?} says that its row was deleted, and the consumer cannot delete it; \
-             keep that mark in a column, with --field COLUMN={0}",
-            mark.join(".")
-        )),
-        None => Ok(()),
-    }
+    let marks = marks.iter().map(|&(outer, name, set)| ([outer, &[name.into()]].concat(), set));
+    let is_kept = marks.clone().any(|(mark, _)| paths.clone().any(|path| path == mark));
+    marks.filter(|_| !is_kept).collect()
 }

@@ -13,7 +13,11 @@ use bytes::Bytes;
 use chrono::Utc;
 use krafka::ConsumerRecord;
 
-use super::{cluster::Cluster, decoder::Reject, mapping::lacks_its_time};
+use super::{
+    cluster::Cluster,
+    decoder::{Refusal, Reject},
+    mapping::lacks_its_time,
+};
 
 const COLUMNS: &str = "kafka_topic TEXT, kafka_partition INT, kafka_offset BIGINT, \
                        produced TIMESTAMP, key TEXT, value TEXT, error TEXT";
@@ -50,7 +54,7 @@ pub fn rows(rejects: &[Reject], form: Form) -> Result<RecordBatch> {
     let is_restamped = |record: &ConsumerRecord| {
         lacks_its_time(record) || micros(record.timestamp).is_some_and(|it| it < form.oldest_micros)
     };
-    let error = |Reject { record, why }: &Reject| {
+    let error = |Reject { record, refusal: Refusal { why, .. } }: &Reject| {
         let why = why[..why.floor_char_boundary(form.longest_bytes)].replace('\0', "\\0");
         match is_restamped(record) {
             true => format!("{why} (its own timestamp was {} ms)", record.timestamp),

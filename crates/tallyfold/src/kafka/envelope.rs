@@ -2,53 +2,53 @@
 //!
 //! A deletion is saved as a row with only its key and a mark, which supersedes that key's row as any correction does.
 //! So it commits with its offset, and earlier snapshots keep the row.
+//!
+//! One thing names the row that a record changes: its key in Kafka, or with `--whole-before` Debezium's `before`. That is
+//! read of every record, so keys that do not fit the table stop the consumer at its first row, before a deletion is lost.
 
-use std::{iter::repeat_n, sync::Arc};
+use std::{borrow::Cow, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use arrow::{
-    array::{Array, AsArray, BooleanArray, RecordBatch},
-    compute::interleave_record_batch,
+    array::{Array, AsArray, BooleanArray, RecordBatch, make_comparator},
+    compute::{SortOptions, interleave_record_batch},
 };
 use krafka::ConsumerRecord;
-use serde_json::json;
 use tallyfold_model::{Column, ColumnType, TableSpec};
 use tallyfold_sql::Planner;
 
 use super::{
-    decoder::RecordFormat,
-    mapping::{Attribute, Envelope, Mapping, Source},
+    decoder::{RecordFormat, Refusal},
+    mapping::{Envelope, Mapping},
     registry::{Schemas, framed},
+    rewriter::quoted,
     staging::{Columns, Staging, rows_of},
 };
-use crate::{connect::KnownTable, load::column_named};
+use crate::{
+    connect::KnownTable,
+    load::{column_named, members},
+};
 
-const OPERATION: &str = "op";
-/// The field in which a plain key is handed to the reader of JSON.
-const PLAIN_KEY: &str = "key";
+const KEY_ADVICE: &str = "Kafka's key must give the table's whole primary key. Say how with --field, --transform or \
+                          --integer-keys, or add --whole-before if Debezium's \"before\" is the whole row";
 
-/// Where a record has its row.
 #[derive(Clone, Copy, PartialEq)]
 enum Change {
-    Row,
-    /// A deletion of the row in Debezium's `before`.
-    Before,
-    /// A tombstone whose key has fields, in this format.
-    Key(RecordFormat),
-    /// A tombstone whose key is one text or number.
-    PlainKey,
+    Insertion,
+    Update,
+    Deletion,
 }
 
 pub struct Changes {
     table: TableSpec,
     key: Vec<String>,
     deleted_column: String,
+    whole_before: bool,
     /// It reads Debezium's operation, if the records have one.
     operation: Option<Staging>,
     row: Staging,
-    before: Staging,
-    key_fields: Staging,
-    plain_key: Staging,
+    /// It reads the key and the version of the row that a record changes.
+    identity: Staging,
 }
 
 impl Changes {
@@ -64,108 +64,110 @@ impl Changes {
         let deleted =
             deleted.filter(|it| it.column_type == ColumnType::Boolean && !key.contains(&it.name));
         let deleted =
-            deleted.context("--deleted-column must name a BOOLEAN column outside the key")?;
-        let source_of = |column: &String| {
-            let is_own = |name: &str| column_named(spec, name).is_some_and(|it| it.name == *column);
-            mapping.fields.iter().find(|it| is_own(&it.0)).map(|it| &it.1)
-        };
+            &deleted.context("--deleted-column must name a BOOLEAN column outside the key")?.name;
         if let Some(version) = version_column {
+            let mut timed = mapping.columns_that_read("@timestamp");
             ensure!(
-                matches!(
-                    source_of(version),
-                    Some(Source::Kafka(Attribute::Offset | Attribute::Timestamp))
-                ),
-                "a deletion has no value for the version column, and would not count; \
-                 give it one with --field {version}=@offset or @timestamp"
+                timed.any(|it| column_named(spec, it) == column_named(spec, version)),
+                "a deletion has no value for the version column, and would not count; {}",
+                from_time(version)
             );
         }
 
-        let names_row = |name: &str| key.iter().chain(version_column).any(|it| it == name);
-        let of_key = |mapping| {
-            Staging::new(planner, spec, Mapping { ignore_extra_fields: true, ..mapping }, names_row)
-        };
         let within = |field: &str| Mapping {
             root: [&mapping.root[..], &[field.into()]].concat(),
             ..mapping.clone()
         };
-        let in_key = Mapping { root: Vec::new(), may_lack_fields: true, ..mapping.clone() };
-        let mut in_plain_key = in_key.clone();
-        if let [only] = &key[..]
-            && !matches!(source_of(only), Some(Source::Kafka(_)))
-            && !mapping.transforms.iter().any(|it| it.0 == *only)
-        {
-            in_plain_key.fields.retain(|it| matches!(it.1, Source::Kafka(_)));
-            in_plain_key.fields.push((only.clone(), Source::named(PLAIN_KEY)));
-        }
         let (row, operation) = match envelope {
             Envelope::Upsert => (mapping.clone(), None),
             Envelope::Debezium => {
-                let column = Column {
-                    name: OPERATION.into(),
-                    column_type: ColumnType::Text,
-                    nullable: true,
-                };
-                let (root, events) =
-                    (mapping.root.clone(), TableSpec::plain("events", vec![column]));
-                let outer = Mapping {
-                    root,
-                    ignore_extra_fields: true,
-                    may_lack_fields: true,
-                    ..Mapping::default()
-                };
+                let op =
+                    Column { name: "op".into(), column_type: ColumnType::Text, nullable: true };
+                let outer = Mapping { ignore_extra_fields: true, ..mapping.clone() };
+                let outer = Mapping { fields: Vec::new(), transforms: Vec::new(), ..outer };
+                let events = TableSpec::plain("events", vec![op]);
                 (within("after"), Some(Staging::new(planner, &events, outer, |_| true)?))
             }
         };
-        Ok(Self {
+        let whole_before = mapping.whole_before;
+        ensure!(
+            !whole_before || operation.is_some(),
+            "--whole-before is only for Debezium's events"
+        );
+        let identity = match whole_before {
+            true => within("before"),
+            false => Mapping { root: Vec::new(), is_of_keys: true, ..mapping.clone() },
+        };
+        let identity = Mapping { ignore_extra_fields: true, ..identity };
+        let names_row = |name: &str| key.iter().chain(version_column).any(|it| it == name);
+        let changes = Self {
             operation,
-            row: Staging::new(planner, spec, row, |name| name != deleted.name)?,
-            before: of_key(within("before"))?,
-            key_fields: of_key(in_key)?,
-            plain_key: of_key(in_plain_key)?,
+            row: Staging::new(planner, &without_defaults(spec, |it| it == deleted), row, |_| true)?,
+            identity: Staging::new(
+                planner,
+                &without_defaults(spec, names_row),
+                identity,
+                names_row,
+            )?,
             table: spec.clone(),
-            deleted_column: deleted.name.clone(),
+            deleted_column: deleted.clone(),
+            whole_before,
             key,
-        })
+        };
+        let no_deletions = changes.identity.read(RecordFormat::Json, &Schemas::new(), []);
+        no_deletions.and_then(|it| changes.marked(it, true)).map_err(|why| {
+            anyhow!(
+                "a deletion has only its key, and the table cannot take that: {why}. \
+                 Give the column a constant DEFAULT, or DROP NOT NULL"
+            )
+        })?;
+        Ok(changes)
     }
 
-    /// A row for each record, in their order.
+    /// A row for each record, in their order. An update that changes its key has a deletion before that.
     pub fn read(
         &self,
         format: RecordFormat,
         schemas: &Schemas,
         records: &[ConsumerRecord],
-    ) -> Result<RecordBatch, String> {
-        // The records of one kind are read together, since few neighbours need be alike.
-        let mut kinds: Vec<(Change, Vec<ConsumerRecord>)> = Vec::new();
-        let mut places = Vec::new();
-        for (record, change) in records.iter().zip(self.changes(format, schemas, records)?) {
-            let nth = kinds.iter().position(|it| it.0 == change).unwrap_or(kinds.len());
-            kinds.extend((nth == kinds.len()).then(|| (change, Vec::new())));
-            places.push((nth, kinds[nth].1.len()));
-            let value = match (change, &record.key) {
-                (Change::PlainKey, Some(key)) => Some(with_name(key)?.into()),
-                (Change::Key(_), key) => key.clone(),
-                _ => record.value.clone(),
-            };
-            kinds[nth].1.push(record.clone());
-            kinds[nth].1.last_mut().into_iter().for_each(|it| it.value = value.clone());
+    ) -> Result<RecordBatch, Refusal> {
+        let changes = self.changes(format, schemas, records)?;
+        let all_but = |left_out: Option<Change>| {
+            records.iter().zip(&changes).filter(move |it| Some(*it.1) != left_out).map(|it| it.0)
+        };
+        let nameless = self.whole_before.then_some(Change::Insertion);
+        let stop = |why: String| match self.whole_before {
+            true => Refusal { why: format!("its \"before\" names no row: {why}"), stops: true },
+            false => {
+                Refusal { why: format!("its key names no row: {why}\n{KEY_ADVICE}"), stops: true }
+            }
+        };
+        let rows = self.row.read(format, schemas, all_but(Some(Change::Deletion)))?;
+        let rows = self.marked(rows, false)?;
+        let deletions = self.identity.read(format, schemas, all_but(nameless));
+        let deletions = deletions.and_then(|it| self.marked(it, true)).map_err(stop)?;
+
+        let comparator =
+            |name: &String| make_comparator(&rows[name], &deletions[name], SortOptions::default());
+        let comparators = self.key.iter().map(comparator).collect::<Result<Vec<_>, _>>();
+        let comparators = comparators.map_err(|error| error.to_string())?;
+        let (mut next_rows, mut next_deletions, mut places) = (0.., 0.., Vec::new());
+        for &change in &changes {
+            let row = (change != Change::Deletion).then(|| next_rows.next()).flatten();
+            let mut deletion = (Some(change) != nameless).then(|| next_deletions.next()).flatten();
+            if let Some((row, named)) = row.zip(deletion) {
+                match comparators.iter().position(|compare| compare(row, named).is_ne()) {
+                    None => deletion = None,
+                    Some(_) if self.whole_before => {}
+                    Some(at) => {
+                        return Err(stop(format!("its value has another {:?}", self.key[at])));
+                    }
+                }
+            }
+            places.extend(deletion.map(|at| (0, at)).into_iter().chain(row.map(|at| (1, at))));
         }
-        let mut parts = Vec::new();
-        for (change, records) in &kinds {
-            let (staging, format) = match *change {
-                Change::Row => (&self.row, format),
-                Change::Before => (&self.before, format),
-                Change::Key(format) => (&self.key_fields, format),
-                Change::PlainKey => (&self.plain_key, RecordFormat::Json),
-            };
-            let is_deleted = *change != Change::Row;
-            let rows = one_each(staging, format, schemas, records)
-                .and_then(|it| self.marked(it, is_deleted));
-            parts.push(rows.map_err(|why| {
-                if is_deleted { format!("it is a deletion, but {why}") } else { why }
-            })?);
-        }
-        interleave_record_batch(&Vec::from_iter(&parts), &places).map_err(|error| error.to_string())
+        Ok(interleave_record_batch(&[&deletions, &rows], &places)
+            .map_err(|error| error.to_string())?)
     }
 
     fn changes(
@@ -173,71 +175,91 @@ impl Changes {
         format: RecordFormat,
         schemas: &Schemas,
         records: &[ConsumerRecord],
-    ) -> Result<Vec<Change>, String> {
-        let valued = Vec::from_iter(records.iter().filter(|it| it.value.is_some()).cloned());
-        let operations =
-            self.operation.as_ref().map(|it| one_each(it, format, schemas, &valued)).transpose()?;
+    ) -> Result<Vec<Change>, Refusal> {
+        let valued = records.iter().filter(|it| it.value.is_some());
+        let operations = self.operation.as_ref().map(|it| it.read(format, schemas, valued));
+        let operations = operations.transpose().map_err(|why| {
+            format!("{why}; Debezium's events have a field \"op\", and those within a \"payload\" take --format connect")
+        })?;
         let mut operations = operations.iter().flat_map(|it| it[0].1.as_string::<i32>());
-        let change = |record: &ConsumerRecord| match (&record.value, &record.key) {
-            (None, None) => Err("it is a tombstone without a key".to_owned()),
-            (None, Some(key)) => Ok(kind_of_key(key, format)),
-            (Some(_), _) => match operations.next() {
-                None | Some(Some("c" | "r" | "u")) => Ok(Change::Row),
-                Some(Some("d")) => Ok(Change::Before),
-                Some(Some(other)) => {
-                    Err(format!("Debezium's operation {other:?} is no change of one row"))
-                }
-                Some(None) => Err(format!(
-                    "it lacks Debezium's field {OPERATION:?}; an event within a \"payload\" takes --format connect"
-                )),
-            },
+        let change = |it: &ConsumerRecord| match it.value.as_ref().map(|_| operations.next()) {
+            Some(None | Some(Some("u"))) => Ok(Change::Update),
+            Some(Some(Some("c" | "r"))) => Ok(Change::Insertion),
+            None | Some(Some(Some("d"))) => Ok(Change::Deletion),
+            Some(Some(Some("t"))) => Err(Refusal {
+                why: "the source was truncated; remove its rows from the table too".into(),
+                stops: true,
+            }),
+            Some(Some(other)) => Err(format!(
+                "Debezium's operation {:?} is no change of one row",
+                other.unwrap_or_default()
+            )
+            .into()),
         };
         records.iter().map(change).collect()
     }
 
+    /// A row that has the mark as a field of its own keeps that.
     fn marked(&self, mut columns: Columns, is_deleted: bool) -> Result<RecordBatch, String> {
-        if let Some((name, _)) =
-            columns.iter().find(|it| self.key.contains(&it.0) && it.1.null_count() > 0)
+        let is_needed = |name: &String| is_deleted || self.key.contains(name);
+        if let Some((name, _)) = columns.iter().find(|it| is_needed(&it.0) && it.1.null_count() > 0)
         {
-            return Err(format!("it has no value for the key's column {name:?}"));
+            return Err(format!("it has no value for the column {name:?}"));
         }
-        let marks = BooleanArray::from_iter(repeat_n(Some(is_deleted), columns[0].1.len()));
+        let rows = columns[0].1.len();
+        let own = columns.extract_if(.., |it| it.0 == self.deleted_column).last().map(|it| it.1);
+        let is_own =
+            |row| own.as_ref().is_some_and(|it| it.is_valid(row) && it.as_boolean().value(row));
+        let marks = BooleanArray::from_iter((0..rows).map(|row| Some(is_deleted || is_own(row))));
         columns.push((self.deleted_column.clone(), Arc::new(marks)));
         rows_of(&self.table, columns)
     }
 }
 
-/// An array or several lines would be several changes, and `[]` none.
-fn one_each(
-    staging: &Staging,
-    format: RecordFormat,
-    schemas: &Schemas,
-    records: &[ConsumerRecord],
-) -> Result<Columns, String> {
-    let is_array =
-        |it: &ConsumerRecord| it.value.as_deref().is_some_and(|it| !unframed(it).starts_with(b"{"));
-    let columns = staging.read(format, schemas, records)?;
-    let is_one_each = columns[0].1.len() == records.len()
-        && (format.has_registry() || !records.iter().any(is_array));
-    is_one_each.then_some(columns).ok_or_else(|| "it is not one object".into())
+/// How a version column gets a record's time.
+pub fn from_time(column: &str) -> String {
+    format!(
+        "give it the record's time with --field {column}=@timestamp, or if it is a number with \
+         --transform '{column}=extract(epoch FROM \"@timestamp\"::timestamptz) * 1000'"
+    )
 }
 
-fn unframed(text: &[u8]) -> &[u8] {
-    framed(text).map_or(text, |(_, rest)| rest).trim_ascii_start()
-}
-
-fn kind_of_key(key: &[u8], format: RecordFormat) -> Change {
-    match (format.has_registry(), unframed(key).starts_with(b"{")) {
-        (true, _) if framed(key).is_some() => Change::Key(format),
-        (true, true) => Change::Key(RecordFormat::Json),
-        (false, true) => Change::Key(format),
-        (_, false) => Change::PlainKey,
+/// A table in which some columns are NULL if a record leaves them out.
+fn without_defaults(table: &TableSpec, is_meant: impl Fn(&str) -> bool) -> TableSpec {
+    let mut loose = table.clone();
+    for at in (0..table.columns.len()).filter(|&at| is_meant(&table.columns[at].name)) {
+        loose.columns[at].nullable = true;
+        loose.change_rules(at, |it| (it.default, it.is_required) = (None, false));
     }
+    loose
 }
 
-/// An object with a plain key as its one field. A key in JSON's quotes is the text within them.
-fn with_name(key: &[u8]) -> Result<String, String> {
-    let text = str::from_utf8(key).map_err(|_| "it is a tombstone whose key is not text")?;
-    let text = serde_json::from_str(text).unwrap_or_else(|_| text.to_owned());
-    Ok(json!({PLAIN_KEY: text}).to_string())
+/// A record's key and its format, which need not be that of the `values`. A plain text or integer is given as JSON.
+pub fn key_of<'r>(
+    record: &'r ConsumerRecord,
+    values: RecordFormat,
+    mapping: &Mapping,
+) -> Result<(RecordFormat, Cow<'r, [u8]>), String> {
+    let key = record.key.as_deref().ok_or("it has none")?;
+    let plain =
+        |text: &str| Ok((RecordFormat::Json, quoted(text).into_owned().into_bytes().into()));
+    if mapping.integer_keys {
+        let int = key.try_into().map(|it| i32::from_be_bytes(it).into());
+        let number = int.or_else(|_| key.try_into().map(i64::from_be_bytes));
+        return plain(&number.map_err(|_| "it has neither 4 bytes nor 8")?.to_string());
+    }
+    let text = match framed(key) {
+        Some(_) if values.has_registry() => return Ok((values, key.into())),
+        framed => framed.map_or(key, |(_, rest)| rest),
+    };
+    let text = str::from_utf8(text).ok().filter(|it| !it.contains('\0')).ok_or("it is not text")?;
+    match members(text.as_bytes()).as_deref() {
+        Some([(one, _), (other, _)])
+            if [one, other].iter().all(|it| ["schema", "payload"].contains(&it.as_str())) =>
+        {
+            Ok((RecordFormat::Connect, text.as_bytes().into()))
+        }
+        Some(_) => Ok((RecordFormat::Json, text.as_bytes().into())),
+        None => plain(serde_json::from_str::<String>(text).as_deref().unwrap_or(text)),
+    }
 }

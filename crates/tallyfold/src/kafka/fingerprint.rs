@@ -60,7 +60,7 @@ impl Fingerprint {
         // A log that was filled anew may have an aborted record there.
         let scan = Scan::of(topic, partition, self.end() - 1..self.end(), ReadUncommitted).await?;
         while !scan.has_ended().await {
-            let Some(records) = scan.poll_with_empty().await? else { return Ok(Found::Unknown) };
+            let Some(records) = scan.poll().await? else { return Ok(Found::Unknown) };
             if let Some(record) = records.first() {
                 return Ok(if Self::of(record) == self { Found::Same } else { Found::Other });
             }

@@ -1,4 +1,4 @@
-//! The logical types of Kafka Connect and Debezium, which JSON's envelope and Avro's schemas name alike.
+//! The logical types of Avro, and those of Kafka Connect and Debezium, which JSON's envelope and Avro's schemas name alike.
 
 use arrow::datatypes::{Decimal256Type, DecimalType, i256};
 use tallyfold_model::time::clock_text;
@@ -8,6 +8,8 @@ use super::mapping::{EPOCH, EpochUnit};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Logical {
     Timestamp(EpochUnit),
+    /// A date and a time without a zone.
+    WallClock(EpochUnit),
     Time(EpochUnit),
     /// Days since 1970.
     Date,
@@ -36,10 +38,23 @@ impl Logical {
         })
     }
 
+    pub fn of_avro(name: &str) -> Option<Self> {
+        use EpochUnit::{Ms, Ns, Us};
+        let units = [("-millis", Ms), ("-micros", Us), ("-nanos", Ns)];
+        match units.into_iter().find_map(|(end, unit)| Some((name.strip_suffix(end)?, unit))) {
+            Some(("timestamp", unit)) => Some(Self::Timestamp(unit)),
+            Some(("local-timestamp", unit)) => Some(Self::WallClock(unit)),
+            Some(("time", unit)) => Some(Self::Time(unit)),
+            _ if name == "date" => Some(Self::Date),
+            _ => (name == "decimal").then_some(Self::Decimal),
+        }
+    }
+
     /// What a number stands for, as a batch spells it.
     pub fn spell(self, number: &str) -> Option<String> {
         Some(match self {
             Self::Timestamp(unit) => format!("{}Z", unit.instant(number)?),
+            Self::WallClock(unit) => unit.instant(number)?.to_string(),
             Self::Time(unit) => {
                 clock_text(unit.instant(number)?.duration_since(EPOCH).as_micros() as i64)
             }

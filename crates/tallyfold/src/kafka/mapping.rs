@@ -1,11 +1,11 @@
 //! Which of a record's fields fills which column, whatever the record's format.
 
 use anyhow::{Result, bail, ensure};
-use arrow::datatypes::TimeUnit;
 use jiff::{SignedDuration, Timestamp, civil::DateTime};
 use krafka::{ConsumerRecord, TimestampType};
 use tallyfold_model::{Column, TableSpec};
 
+use super::changes::check_is_given;
 use crate::load::column_named;
 
 /// The memory that the rows of one body may take.
@@ -32,6 +32,12 @@ pub struct Mapping {
     /// The BOOLEAN column that is true of a deleted key
     #[arg(long, value_name = "COLUMN", requires = "envelope")]
     pub deleted_column: Option<String>,
+    /// Debezium's `before` is the whole row, as with REPLICA IDENTITY FULL, and names it instead of Kafka's key
+    #[arg(long, requires = "envelope")]
+    pub whole_before: bool,
+    /// Kafka's keys are binary integers, as its IntegerSerializer and LongSerializer write them
+    #[arg(long, requires = "envelope", conflicts_with = "whole_before")]
+    pub integer_keys: bool,
     /// The row is this field of the record, such as after
     #[arg(long, value_name = "FIELD", value_delimiter = '.')]
     pub root: Vec<String>,
@@ -44,9 +50,9 @@ pub struct Mapping {
     /// The columns that take any value as a text, since they are for a transform to read.
     #[arg(skip)]
     pub inputs: Vec<String>,
-    /// Whether a record is good although none of its fields fills a column.
+    /// Whether it reads the records' keys instead of their values.
     #[arg(skip)]
-    pub may_lack_fields: bool,
+    pub is_of_keys: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -118,8 +124,7 @@ pub fn lacks_its_time(record: &ConsumerRecord) -> bool {
 impl Mapping {
     /// Fails if it takes a value from some records that cannot be known. That is no record's fault.
     pub fn check_is_known(&self, records: &[ConsumerRecord]) -> Result<()> {
-        let takes_time = self.fields.iter().any(|it| it.1 == Source::Kafka(Attribute::Timestamp))
-            || self.transforms.iter().any(|it| it.1.contains("\"@timestamp\""));
+        let takes_time = self.columns_that_read("@timestamp").next().is_some();
         match records.iter().find(|record| takes_time && lacks_its_time(record)) {
             Some(record) => bail!(
                 "offset {}: the topic has message.timestamp.type=LogAppendTime, and @timestamp cannot \
@@ -128,6 +133,29 @@ impl Mapping {
             ),
             None => Ok(()),
         }
+    }
+
+    /// Whether a record's key says which row it changes.
+    pub fn names_rows_by_keys(&self) -> bool {
+        self.envelope.is_some() && !self.whole_before
+    }
+
+    /// The columns whose `--field` or `--transform` reads an attribute, such as `@offset`.
+    pub fn columns_that_read(&self, attribute: &str) -> impl Iterator<Item = &String> {
+        let (source, quoted) = (Source::named(attribute), format!("{attribute:?}"));
+        let fields = self.fields.iter().filter(move |it| it.1 == source).map(|it| &it.0);
+        fields
+            .chain(self.transforms.iter().filter(move |it| it.1.contains(&quoted)).map(|it| &it.0))
+    }
+
+    /// Those that `--field` names, or a transform reads.
+    pub fn paths(&self) -> impl Iterator<Item = &[String]> {
+        self.fields.iter().filter_map(|it| it.1.path())
+    }
+
+    /// Whether one of those is this path, or lies within it.
+    fn reads(&self, path: &[String]) -> bool {
+        self.paths().any(|it| it.starts_with(path))
     }
 
     /// Fails unless each column that it names is the table's, and is named once.
@@ -148,9 +176,8 @@ impl Mapping {
 
     /// Fails if all the rows of a record would be the same.
     pub fn check_unnest_is_read(&self) -> Result<()> {
-        let mut paths = self.fields.iter().filter_map(|it| it.1.path());
         ensure!(
-            self.unnest.is_empty() || paths.any(|it| it.starts_with(&self.unnest)),
+            self.unnest.is_empty() || self.reads(&self.unnest),
             "--unnest: no column reads the items; name their fields as in --field COLUMN={}.FIELD",
             self.unnest.join(".")
         );
@@ -171,9 +198,8 @@ impl Mapping {
         mut fields: impl Iterator<Item = &'f str>,
     ) -> Result<(), String> {
         let is_read = |field: &str| {
-            let path = [&self.unnest[..depth], &[field.into()]].concat();
-            depth == 0 && column_named(table, field).is_some()
-                || self.fields.iter().filter_map(|it| it.1.path()).any(|it| it.starts_with(&path))
+            column_named(table, field).is_some()
+                || self.reads(&[&self.unnest[..depth], &[field.into()]].concat())
         };
         fields.all(is_read).then_some(()).ok_or_else(|| self.lacks_items())
     }
@@ -182,37 +208,57 @@ impl Mapping {
         format!("it has no field {:?} to unnest", self.unnest.join("."))
     }
 
-    /// The columns that a row with these fields fills, each with its source.
-    pub fn columns<'t, 'f>(
+    /// The columns that a row fills, each with its source. It has these fields at each of its levels, from the record's
+    /// own down to an item's. A level that is no object has none.
+    pub fn columns<'t>(
         &self,
         table: &'t TableSpec,
-        fields: impl Iterator<Item = &'f str>,
+        levels: &[Option<Vec<String>>],
     ) -> Result<Vec<(&'t Column, Source)>, String> {
-        let named = self
-            .fields
-            .iter()
-            .filter_map(|(name, source)| Some((column_named(table, name)?, source.clone())));
-        let mut columns = Vec::from_iter(named);
-        let (mapped, mut is_used) = (columns.len(), false);
-        for field in fields {
-            let is_mapped = columns[..mapped]
-                .iter()
-                .any(|it| matches!(&it.1, Source::Path(path) if path[0] == field));
-            let column = column_named(table, field)
-                .filter(|it| columns[..mapped].iter().all(|(other, _)| other != it));
-            is_used |= is_mapped || column.is_some();
-            match column {
-                Some(column) => columns.push((column, Source::Path(vec![field.into()]))),
-                None if is_mapped || self.ignore_extra_fields => {}
-                None => return Err(fills_no_column(field)),
+        let named =
+            |(name, source): &(String, Source)| Some((column_named(table, name)?, source.clone()));
+        let mut columns = Vec::from_iter(self.fields.iter().filter_map(named));
+        if levels[0].is_none() {
+            // A key that is one value stands for the only field that names a row.
+            columns.retain(|it| it.1.path().is_none());
+            let open = Vec::from_iter(
+                table.columns.iter().filter(|it| columns.iter().all(|of| of.0 != *it)),
+            );
+            columns.extend(open.iter().map(|&it| (it, Source::Path(Vec::new()))));
+            let why = "it is no object with a field for each column";
+            return (self.is_of_keys && open.len() < 2)
+                .then_some(columns)
+                .ok_or_else(|| why.into());
+        }
+        let (mapped, mut is_used) = (columns.len(), self.is_of_keys);
+        for (depth, fields) in levels.iter().enumerate() {
+            for field in fields.iter().flatten() {
+                let path = [&self.unnest[..depth], std::slice::from_ref(field)].concat();
+                let is_read = self.reads(&path);
+                // An item's `id` that `--field` has given another column is not also the record's `id`.
+                let is_renamed = depth > 0
+                    && self
+                        .fields
+                        .iter()
+                        .any(|it| it.1.path() == Some(&path) && !self.inputs.contains(&it.0));
+                let column = column_named(table, field).filter(|_| !is_renamed);
+                let rival = columns.iter().position(|it| Some(it.0) == column);
+                is_used |= is_read || column.is_some() && rival.is_none();
+                match (column, rival) {
+                    (Some(column), None) => columns.push((column, Source::Path(path))),
+                    _ if is_read => {}
+                    (Some(Column { name, .. }), Some(at)) if at >= mapped => {
+                        return Err(format!(
+                            "the column {name:?} is given twice; choose a field with --field"
+                        ));
+                    }
+                    _ if self.ignore_extra_fields => {}
+                    _ => return Err(fills_no_column(&path.join("."))),
+                }
             }
         }
         // Otherwise a wrong --root would save a row of NULLs for each record.
-        if is_used || self.may_lack_fields {
-            Ok(columns)
-        } else {
-            Err("none of its fields fills a column".into())
-        }
+        is_used.then_some(columns).ok_or_else(|| "none of its fields fills a column".into())
     }
 
     /// For a path that finds nothing: fails if it breaks off beside a field that fills no column, which may
@@ -225,17 +271,14 @@ impl Mapping {
         let mut outers = (1..path.len()).rev().map(|depth| &path[..depth]);
         let innermost = outers.find_map(|outer| Some((outer, fields_at(outer)?)));
         let Some((outer, fields)) = innermost else { return Ok(()) };
+        fields.iter().try_for_each(|it| check_is_given(&outer.join("."), it))?;
         let is_null = fields.contains(&path[outer.len()]);
-        if is_null || self.ignore_extra_fields {
+        // The fields of an unnested level have been matched to columns.
+        if is_null || self.ignore_extra_fields || self.unnest.starts_with(outer) {
             return Ok(());
         }
-        let is_mapped = |field: &Vec<String>| {
-            self.fields
-                .iter()
-                .any(|it| matches!(&it.1, Source::Path(path) if path.starts_with(field)))
-        };
         let mut beside = fields.into_iter().map(|name| [outer, &[name]].concat());
-        match beside.find(|field| !is_mapped(field)) {
+        match beside.find(|field| !self.reads(field)) {
             Some(field) => Err(fills_no_column(&field.join("."))),
             None => Ok(()),
         }
@@ -246,11 +289,6 @@ impl Mapping {
 pub fn check_size(bytes: usize) -> Result<(), String> {
     let refusal = || format!("its rows take over {LARGEST_ROWS_BYTES} bytes");
     (bytes <= LARGEST_ROWS_BYTES).then_some(()).ok_or_else(refusal)
-}
-
-/// Why a path cannot go on to the field with this name.
-pub fn has_no_fields(name: &str) -> String {
-    format!("the field {name:?} is sought in an array, a map or a plain value, which has no fields")
 }
 
 fn fills_no_column(field: &str) -> String {
@@ -282,11 +320,6 @@ impl Attribute {
 }
 
 impl EpochUnit {
-    pub fn arrow(self) -> TimeUnit {
-        [TimeUnit::Second, TimeUnit::Millisecond, TimeUnit::Microsecond, TimeUnit::Nanosecond]
-            [self as usize]
-    }
-
     /// The time in UTC for a number of these, which may have a fraction or an exponent.
     pub fn instant(self, number: &str) -> Option<DateTime> {
         use arrow::{compute::kernels::cast_utils::parse_decimal, datatypes::Decimal128Type};

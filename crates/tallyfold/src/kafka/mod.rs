@@ -18,6 +18,7 @@
 mod avro;
 mod changes;
 mod cluster;
+mod compaction;
 mod dead_letters;
 mod decoder;
 mod envelope;
@@ -29,6 +30,7 @@ mod progress;
 mod protobuf;
 mod reader;
 mod registry;
+mod rewriter;
 mod scan;
 mod security;
 mod staging;
@@ -46,8 +48,8 @@ use tokio::{
 };
 
 use self::{
-    cluster::Cluster, decoder::Decoder, progress::Progress, reader::Reader, topic::Topic,
-    writer::Writer,
+    cluster::Cluster, compaction::Compaction, decoder::Decoder, progress::Progress, reader::Reader,
+    topic::Topic, writer::Writer,
 };
 use crate::{connect, log};
 
@@ -115,6 +117,8 @@ async fn consume(args: Args) -> Result<()> {
     let spec = cluster.table(&args.table).await?;
     let spec = spec.with_context(|| format!("there is no table {:?}", args.table))?;
     let registry = registry::Registry::new(args.registry)?;
+    let (has_deletions, whole_before) =
+        (args.mapping.envelope.is_some(), args.mapping.whole_before);
     let decoder = Arc::new(Decoder::new(spec, args.format, args.columns, args.mapping, registry)?);
     if let Some(table) = &args.dead_letter_table {
         ensure!(*table != args.table, "the dead letters need a table of their own");
@@ -125,6 +129,16 @@ async fn consume(args: Args) -> Result<()> {
     let topic = Topic::connect(&args.brokers, args.security.config()?, args.topic, name).await?;
     let topic = Arc::new(topic);
     unguarded::check(&cluster, &topic, &decoder, &args.reading).await?;
+    let compaction = has_deletions.then(|| {
+        Arc::new(Compaction {
+            cluster: cluster.clone(),
+            topic: topic.clone(),
+            table: args.table.clone(),
+            progress: progress.clone(),
+            needs_every_record: whole_before,
+            skip_deleted: args.reading.skip_deleted,
+        })
+    });
     let writer = Writer {
         cluster: cluster.clone(),
         topic: topic.clone(),
@@ -134,6 +148,7 @@ async fn consume(args: Args) -> Result<()> {
         epochs: Mutex::default(),
         fingerprints: Mutex::default(),
         progress: progress.clone(),
+        compaction: compaction.clone(),
     };
     let linger = Duration::from_millis(args.reading.linger_ms);
     let reader = Reader::new(args.reading, topic.clone(), cluster, args.table, progress.clone());
@@ -141,8 +156,14 @@ async fn consume(args: Args) -> Result<()> {
     // One round is read while the one before it is saved. What was read before an error is saved too.
     let (rounds, to_save) = mpsc::channel(1);
     let reading = tokio::spawn(async move { reader.await?.run(rounds).await });
+    let saving = async {
+        match &compaction {
+            Some(compaction) => compaction.watch_during(writer.run(to_save)).await,
+            None => writer.run(to_save).await,
+        }
+    };
     tokio::select! {
-        outcome = writer.run(to_save) => outcome?,
+        outcome = saving => outcome?,
         error = writer.watch_offsets() => return Err(error),
         never = progress.watch(&topic, linger) => match never {},
     }

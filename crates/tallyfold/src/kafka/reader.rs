@@ -60,7 +60,7 @@ pub struct Args {
     pub partitions: Option<Vec<Partition>>,
     /// Go on if Kafka has deleted records that were never saved, instead of stopping
     #[arg(long)]
-    skip_deleted: bool,
+    pub skip_deleted: bool,
     /// Go on from offsets without a leader epoch, where nothing shows that Kafka has not lost them
     #[arg(long)]
     pub trust_offsets: bool,

@@ -1,13 +1,12 @@
 //! A schema registry with Confluent's interface. An id always means the same schema, so each is fetched once.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use krafka::ConsumerRecord;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Certificate, StatusCode};
@@ -35,11 +34,22 @@ pub struct Args {
     /// For the registry, trust only the authorities in this PEM file
     #[arg(long, value_name = "FILE", requires = "schema_registry")]
     registry_ca: Option<String>,
+    /// Whether the producers count a map's entry when they number nested Protobuf messages, as Python's does and Java's does not
+    #[arg(long, value_name = "BOOL", requires = "schema_registry")]
+    count_map_entries: Option<bool>,
 }
 
 pub enum Schema {
-    Avro(avro::Schema),
+    Avro(Arc<avro::Shape>),
     Protobuf(protobuf::Schema),
+}
+
+impl Schema {
+    pub fn of_avro(text: &str) -> Result<Self, String> {
+        avro::Shape::of(text)
+            .map(Self::Avro)
+            .ok_or_else(|| "it refers to itself, or is malformed".into())
+    }
 }
 
 /// Schemas by their ids, or why they cannot be read. That makes each of their records a bad one.
@@ -49,6 +59,7 @@ pub struct Registry {
     client: reqwest::Client,
     url: String,
     login: Option<String>,
+    count_map_entries: Option<bool>,
     known: Mutex<Schemas>,
 }
 
@@ -74,11 +85,6 @@ pub fn framed(value: &[u8]) -> Option<(u32, &[u8])> {
     Some((u32::from_be_bytes(*id), rest))
 }
 
-/// That of a record's value, or of its key if it is a tombstone.
-pub fn schema_id(record: &ConsumerRecord) -> Option<u32> {
-    Some(framed(record.value.as_deref().or(record.key.as_deref())?)?.0)
-}
-
 impl Registry {
     pub fn new(args: Args) -> Result<Option<Self>> {
         let Some(url) = args.schema_registry else { return Ok(None) };
@@ -99,7 +105,13 @@ impl Registry {
             url.as_str().trim_end_matches('/').into(),
             args.registry_login.map(secret).transpose()?,
         );
-        Ok(Some(Self { client: client.build()?, url, login, known: Mutex::default() }))
+        Ok(Some(Self {
+            client: client.build()?,
+            url,
+            login,
+            count_map_entries: args.count_map_entries,
+            known: Mutex::default(),
+        }))
     }
 
     /// Those with these ids, as far as they exist. No record is bad because the registry is away.
@@ -124,34 +136,46 @@ impl Registry {
         };
         let references = references.unwrap_or_default();
         Ok(Some(match schema_type.as_deref().unwrap_or("AVRO") {
-            "AVRO" if references.is_empty() => avro::Schema::new(id, schema).map(Schema::Avro),
+            "AVRO" if references.is_empty() => Schema::of_avro(&schema),
             "AVRO" => Err("it refers to other schemas".into()),
-            "PROTOBUF" => {
-                protobuf::Schema::new(schema, self.imports(references).await?).map(Schema::Protobuf)
-            }
+            "PROTOBUF" => match self.imports(references).await? {
+                Ok(imports) => protobuf::Schema::new(schema, imports, self.count_map_entries)?
+                    .map(Schema::Protobuf),
+                Err(why) => Err(why),
+            },
             other => Err(format!("its type is {other}")),
         }))
     }
 
-    /// The text of each schema that these references lead to, by its name.
-    async fn imports(&self, mut waiting: Vec<Reference>) -> Result<BTreeMap<String, String>> {
-        let mut imports = BTreeMap::new();
+    /// The text of each schema that a schema's references lead to, by its name, or why that is in doubt. A producer is
+    /// built with one version of each, so the one that the schema names itself wins.
+    async fn imports(
+        &self,
+        own: Vec<Reference>,
+    ) -> Result<Result<BTreeMap<String, String>, String>> {
+        let own_names = BTreeSet::from_iter(own.iter().map(|it| it.name.clone()));
+        let (mut waiting, mut seen, mut imports) =
+            (VecDeque::from(own), BTreeSet::new(), BTreeMap::new());
         while let Some(Reference { name, subject, version }) =
-            waiting.pop().filter(|_| imports.len() < MOST_IMPORTS)
+            waiting.pop_front().filter(|_| seen.len() < MOST_IMPORTS)
         {
-            if let Entry::Vacant(import) = imports.entry(name) {
-                let path = format!(
-                    "subjects/{}/versions/{version}",
-                    utf8_percent_encode(&subject, NOT_IN_PATHS)
-                );
-                let found = self.get(&path).await.and_then(|it| it.context("it is missing"));
-                let Registered { schema, references, .. } =
-                    found.with_context(|| format!("its import {:?}", import.key()))?;
-                import.insert(schema);
-                waiting.extend(references.unwrap_or_default());
+            let subject = utf8_percent_encode(&subject, NOT_IN_PATHS);
+            let path = format!("subjects/{subject}/versions/{version}");
+            let is_settled = own_names.contains(&name) && imports.contains_key(&name);
+            if is_settled || !seen.insert((name.clone(), path.clone())) {
+                continue;
             }
+            let found = self.get(&path).await.and_then(|it| it.context("it is missing"));
+            let Registered { schema, references, .. } =
+                found.with_context(|| format!("its import {name:?}"))?;
+            if *imports.entry(name.clone()).or_insert_with(|| schema.clone()) != schema {
+                return Ok(Err(format!(
+                    "its imports name two versions of {name:?}; let it name one itself"
+                )));
+            }
+            waiting.extend(references.unwrap_or_default());
         }
-        Ok(imports)
+        Ok(Ok(imports))
     }
 
     async fn get(&self, path: &str) -> Result<Option<Registered>> {

@@ -26,7 +26,7 @@ pub async fn may_have_records(
     }
     let scan = Scan::of(topic, partition, offsets, IsolationLevel::ReadCommitted).await?;
     while !scan.has_ended().await {
-        if scan.poll().await?.is_none_or(|records| !records.is_empty()) {
+        if scan.poll().await?.is_none_or(|records| records.iter().any(has_value)) {
             return Ok(true);
         }
     }
@@ -60,15 +60,8 @@ impl<'a> Scan<'a> {
         position.is_some_and(|it| it >= self.end)
     }
 
-    /// The next records that have a value, or `None` if the range cannot be read on.
+    /// The next records, or `None` if the range cannot be read on.
     pub async fn poll(&self) -> Result<Option<Vec<ConsumerRecord>>> {
-        let mut records = self.poll_with_empty().await?;
-        records.iter_mut().for_each(|records| records.retain(has_value));
-        Ok(records)
-    }
-
-    /// The same with those that have no value.
-    pub async fn poll_with_empty(&self) -> Result<Option<Vec<ConsumerRecord>>> {
         let mut records = match self.consumer.poll(POLL_WAIT).await {
             Ok(records) => records,
             Err(KrafkaError::NoOffset { .. }) => return Ok(None),

@@ -3,25 +3,24 @@
 //! The records are first read into a *staging table*, by the rules for any batch. It has the columns that take a field
 //! as it is, and a text for each field that a `--transform` reads. The transforms then compute the other columns.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use anyhow::{Context, Result};
-use arrow::{
-    array::{ArrayRef, RecordBatch},
-    compute::{cast, concat_batches},
-    datatypes::DataType,
-};
+use arrow::array::{ArrayRef, RecordBatch};
 use krafka::ConsumerRecord;
 use tallyfold_ingest::{Format, check, conform};
 use tallyfold_model::{Column, ColumnType, TableSpec};
 use tallyfold_sql::{Formula, Planner};
 
 use super::{
-    avro,
+    avro::Avro,
+    changes::check_values_are_given,
     decoder::{RecordFormat, reason},
-    json::Rewriter,
+    envelope::key_of,
+    json,
     mapping::{LARGEST_ROWS_BYTES, Mapping, Source},
-    registry::{Schema, Schemas, framed, schema_id},
+    registry::{Schema, Schemas, framed},
+    rewriter::Rewriter,
 };
 use crate::load::column_named;
 
@@ -78,72 +77,57 @@ impl Staging {
     }
 
     /// The wanted columns of all these records' rows, or why they cannot be read together.
-    pub fn read(
+    pub fn read<'r>(
         &self,
         format: RecordFormat,
         schemas: &Schemas,
-        records: &[ConsumerRecord],
+        records: impl IntoIterator<Item = &'r ConsumerRecord>,
     ) -> Result<Columns, String> {
-        let staged = match format {
-            RecordFormat::Avro => self.read_avro(schemas, records)?,
-            _ => self.read_json(format, schemas, records)?,
-        };
+        let mut rewriter = Rewriter::new(&self.table, &self.mapping);
+        for record in records {
+            self.rewrite(format, schemas, record, &mut rewriter)?;
+        }
+        let is_one_line = rewriter.lines.lines().nth(1).is_none();
+        let staged = check(&self.table, Format::Ndjson, &rewriter.lines.into(), LARGEST_ROWS_BYTES)
+            .map_err(|error| reason(error, is_one_line))?;
+        check_values_are_given(&staged)?;
         let names = self.table.columns.iter().map(|it| it.name.clone());
         let mut columns = Vec::from_iter(names.zip(staged.columns().iter().cloned()));
         columns.retain(|(name, _)| !self.mapping.inputs.contains(name));
         for (name, formula) in &self.transforms {
             let inputs = formula.inputs.iter().map(|it| staged[&input_name(it)].clone());
             let values = formula.evaluate(inputs.collect(), staged.num_rows());
-            let mut values = values.map_err(|error| format!("--transform {name}: {error}"))?;
-            if matches!(values.data_type(), DataType::Time64(_)) {
-                values = cast(&values, &DataType::Utf8).map_err(|error| error.to_string())?;
-            }
+            let values = values.map_err(|error| format!("--transform {name}: {error}"))?;
             columns.push((name.clone(), values));
         }
         Ok(columns)
     }
 
-    fn read_json(
+    fn rewrite(
         &self,
         format: RecordFormat,
         schemas: &Schemas,
-        records: &[ConsumerRecord],
-    ) -> Result<RecordBatch, String> {
-        let has_envelope = format == RecordFormat::Connect;
-        let rewriter = Rewriter { table: &self.table, mapping: &self.mapping, has_envelope };
-        let mut lines = String::new();
-        for record in records {
+        record: &ConsumerRecord,
+        rewriter: &mut Rewriter,
+    ) -> Result<(), String> {
+        let (format, bytes) = match self.mapping.is_of_keys {
+            true => key_of(record, format, &self.mapping)?,
+            false => (format, Cow::Borrowed(record.value.as_deref().unwrap_or_default())),
+        };
+        let text = match (framed(&bytes), format.has_registry()) {
             // JSON describes itself, so the id of a registered schema is passed over.
-            let value = record.value.as_deref().unwrap_or_default();
-            let text = framed(value).map_or(value, |(_, rest)| rest);
-            if format == RecordFormat::Protobuf {
-                let Schema::Protobuf(schema) = schema_of(record, schemas)? else {
-                    return Err("its schema is not one of Protobuf".into());
-                };
-                rewriter.push_lines(record, schema.json(text)?.as_bytes(), &mut lines)?;
-            } else {
-                rewriter.push_lines(record, text, &mut lines)?;
-            }
-        }
-        let is_one_line = lines.lines().nth(1).is_none();
-        check(&self.table, Format::Ndjson, &lines.into(), LARGEST_ROWS_BYTES)
-            .map_err(|error| reason(error, is_one_line))
-    }
-
-    fn read_avro(
-        &self,
-        schemas: &Schemas,
-        records: &[ConsumerRecord],
-    ) -> Result<RecordBatch, String> {
-        let mut parts = Vec::new();
-        for alike in records.chunk_by(|one, next| schema_id(one) == schema_id(next)) {
-            let Schema::Avro(schema) = schema_of(&alike[0], schemas)? else {
-                return Err("its schema is not one of Avro".into());
-            };
-            let rows = avro::rows(alike, schema, &self.table, &self.mapping)?;
-            parts.push(conform(&self.table, &rows, 0).map_err(|error| error.message)?);
-        }
-        concat_batches(&self.table.arrow_schema(), &parts).map_err(|error| error.to_string())
+            (framed, false) => Cow::Borrowed(framed.map_or(&*bytes, |(_, rest)| rest)),
+            (None, true) => return Err("it does not begin with the id of a schema".into()),
+            (Some((id, rest)), true) => match schema_of(id, schemas)? {
+                Schema::Avro(shape) => return rewriter.push(record, Avro::new(shape, rest)?),
+                Schema::Protobuf(schema) => schema.json(rest)?.into_bytes().into(),
+            },
+        };
+        // A change is one row of one key.
+        let are_many = self.mapping.envelope.is_none();
+        json::for_each(&text, format == RecordFormat::Connect, are_many, |it| {
+            rewriter.push(record, it)
+        })
     }
 }
 
@@ -159,8 +143,7 @@ fn input_name(field: &str) -> String {
     format!("(the field {field})")
 }
 
-fn schema_of<'a>(record: &ConsumerRecord, schemas: &'a Schemas) -> Result<&'a Schema, String> {
-    let id = schema_id(record).ok_or("it does not begin with the id of a schema")?;
+fn schema_of(id: u32, schemas: &Schemas) -> Result<&Schema, String> {
     let schema = schemas.get(&id).ok_or_else(|| format!("the registry has no schema {id}"))?;
     Result::as_ref(Arc::as_ref(schema))
         .map_err(|why| format!("its schema {id} is not supported: {why}"))

@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use krafka::{
     Kafka, KrafkaError,
-    admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetForLeaderEpochOptions, OffsetSpec},
+    admin::{
+        ConfigResource, DescribeConfigsOptions, DescribeTopicsOptions, ListOffsetsOptions,
+        OffsetForLeaderEpochOptions, OffsetSpec,
+    },
     auth::AuthConfig,
     consumer::TopicPartition,
     error::ErrorCode,
@@ -93,6 +96,18 @@ impl Topic {
         format!("{}partitions", self.producer_prefix())
     }
 
+    /// The topic's settings, by their names.
+    pub async fn settings(&self) -> Result<BTreeMap<String, String>> {
+        let key = ConfigResource::topic(&self.name);
+        let ask = || async {
+            let options = DescribeConfigsOptions::default();
+            let mut all = self.kafka.admin().describe_configs([key.clone()], options).await?;
+            all.remove(&key).unwrap_or_else(|| Err(KrafkaError::unknown_topic(&self.name)))
+        };
+        let entries = persist("reading the topic's settings", ask, may_pass).await?;
+        Ok(entries.into_iter().filter_map(|it| Some((it.name, it.value?))).collect())
+    }
+
     /// The offset at which the records of later leader epochs than this one begin.
     pub async fn end_of_epoch(&self, partition: Partition, epoch: u64) -> Result<u64> {
         Ok(self.last_epoch_through(partition, epoch).await?.1)
@@ -112,7 +127,6 @@ impl Topic {
             ends.remove(&key).unwrap_or_else(|| Err(KrafkaError::unknown_topic(&self.name)))
         };
         let what = format!("topic {:?}, partition {partition}, leader epoch {epoch}", self.name);
-        let may_pass = |error: &KrafkaError| error.is_retriable() || is_unknown_topic(error);
         let found = persist(&what, ask, may_pass).await.context(what.clone())?;
         let end = found.end_offset.try_into().ok();
         let end = end.with_context(|| format!("{what}: Kafka has lost that epoch's records"))?;
@@ -222,7 +236,6 @@ impl Topic {
             listed.into_iter().map(|(key, at)| Ok((key.partition, at?.offset as u64))).collect()
         };
         let what = format!("listing the offsets of {:?}", self.name);
-        let may_pass = |error: &KrafkaError| error.is_retriable() || is_unknown_topic(error);
         persist(&what, list, may_pass).await.context(what)
     }
 
@@ -230,6 +243,10 @@ impl Topic {
     fn producer_prefix(&self) -> String {
         format!("{}:{}:", self.consumer_name, hex::encode(&self.id[..4]))
     }
+}
+
+fn may_pass(error: &KrafkaError) -> bool {
+    error.is_retriable() || is_unknown_topic(error)
 }
 
 fn is_unknown_topic(error: &KrafkaError) -> bool {

@@ -14,6 +14,7 @@ use tokio::{sync::mpsc, time::sleep};
 use super::{
     Partition,
     cluster::{Appended, Cluster},
+    compaction::Compaction,
     dead_letters::{self, Form},
     decoder::{Decoded, Decoder, Reject},
     fingerprint::Fingerprint,
@@ -43,6 +44,7 @@ pub struct Writer {
     /// The same for the fingerprints.
     pub fingerprints: Mutex<BTreeMap<Partition, Fingerprint>>,
     pub progress: Arc<Progress>,
+    pub compaction: Option<Arc<Compaction>>,
 }
 
 /// Some consecutive records of a chunk, which are to be one batch.
@@ -71,6 +73,9 @@ impl Writer {
             let decoder = self.decoder.lock().clone();
             if !decoder.table.guards_defaults() {
                 self.table_has_changed(&decoder).await?;
+            }
+            if let Some(compaction) = &self.compaction {
+                compaction.check(&round).await?;
             }
             let saving = stream::iter(round).map(|chunk| self.save_chunk(chunk));
             // One partition's bad record does not cut the others' batches short.
@@ -177,13 +182,14 @@ impl Writer {
         let mut form = Form::USUAL;
         let mut has_expired = false;
         loop {
-            if let Some(Reject { record, why }) = rejects.first() {
+            if !rejects.is_empty() {
                 // The record may be bad only because it has a column that was added a moment ago.
                 if self.table_has_changed(&decoder).await? {
                     return Ok(Next::TryAgain);
                 }
-                if self.dead_letter_table.is_none() {
-                    return self.stop_at(cut, record, why).await;
+                let stops = |it: &&Reject| it.refusal.stops || self.dead_letter_table.is_none();
+                if let Some(reject) = rejects.iter().find(stops) {
+                    return self.stop_at(cut, reject).await;
                 }
             }
             let failure = match self.commit(cut, &decoder, &rows, &rejects, form).await? {
@@ -213,13 +219,11 @@ impl Writer {
                 has_expired = true;
             } else if (is_expired || is_too_large || has_bad_row) && records > 1 {
                 return Ok(Next::CutAtMost(records / 2));
-            } else if has_bad_row && has_rows {
+            } else if (has_bad_row || is_too_large) && has_rows {
+                let lead = if is_too_large { "its rows are too large for a batch: " } else { "" };
+                let refusal = decoder.refusal_of(&rows, format!("{lead}{failure}"));
+                rejects.push(Reject { record: cut.records()[0].clone(), refusal });
                 rows = rows.slice(0, 0);
-                rejects.push(Reject { record: cut.records()[0].clone(), why: failure.to_string() });
-            } else if is_too_large && has_rows {
-                rows = rows.slice(0, 0);
-                let why = format!("its rows are too large for a batch: {failure}");
-                rejects.push(Reject { record: cut.records()[0].clone(), why });
             } else if is_too_large
                 && !rejects.is_empty()
                 && form.longest_bytes > SHORTEST_LETTER_BYTES
@@ -269,18 +273,26 @@ impl Writer {
     }
 
     /// Has the records before a bad one saved, and then fails, unless a rival has got past it.
-    async fn stop_at(&self, cut: &Cut, bad: &ConsumerRecord, why: &str) -> Result<Next> {
+    async fn stop_at(&self, cut: &Cut, Reject { record: bad, refusal }: &Reject) -> Result<Next> {
         let good = cut.records().partition_point(|record| record.offset < bad.offset);
         if good > 0 {
             return Ok(Next::CutAtMost(good));
         }
         let offset = self.cluster.offset(&self.table, &self.topic.producer(cut.partition)).await?;
+        let way_on = match refusal.stops {
+            true => {
+                "To go on, change the table or the flags, or move the partition's offset past it, as the documents on Kafka say"
+            }
+            false => {
+                "To go on, change the table, say how to read it with --field, --epoch or \
+                      --ignore-extra-fields, or put bad records aside with --dead-letter-table"
+            }
+        };
         ensure!(
             offset > bad.offset as u64,
-            "offset {}: {why}\nThe partition is saved up to this record. To go on, change the table, \
-             say how to read it with --field, --epoch or --ignore-extra-fields, \
-             or put bad records aside with --dead-letter-table",
+            "offset {}: {}\nThe partition is saved up to this record. {way_on}",
             bad.offset,
+            refusal.why,
         );
         Ok(Next::GoOnFrom(offset))
     }

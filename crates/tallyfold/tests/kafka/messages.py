@@ -98,17 +98,38 @@ def protobuf_follows_its_schema_and_imports(pipe):
     registry.replies["/subjects/a%2Fpoint/versions/2"] = {"schemaType": "PROTOBUF", "schema": files["point.proto"]}
     registry.replies["/schemas/ids/1"] = {"schemaType": "PROTOBUF", "schema": files["day.proto"], "references": [{"name": "point.proto", "subject": "a/point", "version": 2}]}
     registry.replies["/schemas/ids/2"] = {"schemaType": "PROTOBUF", "schema": 'syntax = "proto3"; import "unlisted.proto";'}
+    registry.replies["/schemas/ids/3"] = {"schemaType": "PROTOBUF", "schema": 'syntax = "proto3"; message A { B b = 1; }'}
     day = message_classes(files)("Other.Day")
     def record(meter, *points, schema=1, place=b"\4\0\0"):
         return struct.pack(">bI", 0, schema) + place + day(meter_id=meter, points=points, tags={7: '"'}).SerializeToString()
     first = record(0, {"ts": NOON, "kwh": 0.1, "remark": {"value": ""}}, {"kwh": 0, "quality": 1})
-    it.send([first, first[:-1], record(1, {}, place=b"\0"), record(1, {}, place=b"\2\2"), record(1, {}, schema=2), record(2**63, {}), record(1, {"quality": 9}),
+    it.send([first, first[:-1], record(1, {}, place=b"\0"), record(1, {}, place=b"\2\2"), record(1, {}, schema=3), record(2**63, {}), record(1, {"quality": 9}),
              record(2, {"ts": NOON})])
-    same(it.drain("--format=protobuf", *registry.flags[1:], *POINTS, "--transform=note=points.quality || coalesce(points.remark, '?')", "--ignore-extra-fields",
-                  "--dead-letter-table=protobuf_letters"), None)
+    flags = ("--format=protobuf", *registry.flags[1:], *POINTS, "--transform=note=points.quality || coalesce(points.remark, '?')", "--ignore-extra-fields",
+             "--dead-letter-table=protobuf_letters")
+    same(it.drain(*flags), None)
     same(sorted(readings(it), key=str), [[0, "03-01 12:00:00", "0.100", "MEASURED"], [0, None, "0.000", "ESTIMATED?"], [2, "03-01 12:00:00", None, "MEASURED?"]])
     same(sorted(letters(it)), [1, 2, 3, 4, 5, 6])
-    says(letters(it)[4], "not found")
+    says(letters(it)[4], "not defined")
+    it.send([record(1, {}, schema=2)])
+    says(it.drain(*flags), "not found")
+
+
+def protobuf_is_read_with_the_version_of_an_import_that_it_names(pipe):
+    it, registry = pipe("imports", 1, "(wh INT)"), Registry()
+    def schema(text, *imports):
+        references = [{"name": f"{name}.proto", "subject": name, "version": version} for name, version in imports]
+        return {"schemaType": "PROTOBUF", "references": references, "schema": 'syntax = "proto3";' + "".join(f'import "{it["name"]}";' for it in references) + text}
+    registry.replies |= {"/subjects/common/versions/1": schema("message Reading { int32 wh = 1; }"),
+                         "/subjects/common/versions/2": schema("message Reading { optional int32 wh = 1; }"),
+                         "/subjects/old/versions/1": schema("", ("common", 1)), "/subjects/new/versions/1": schema("", ("common", 2)),
+                         "/schemas/ids/1": schema("message V { Reading reading = 1; }", ("common", 2), ("old", 1)),
+                         "/schemas/ids/2": schema("message V { Reading reading = 1; }", ("old", 1), ("common", 2)),
+                         "/schemas/ids/3": schema("message V {}", ("old", 1), ("new", 1))}
+    it.send(struct.pack(">bI", 0, id) + b"\0\x0a\0" for id in (1, 2, 3))
+    same(it.drain("--format=protobuf", *registry.flags[1:], "--field=wh=reading.wh", "--dead-letter-table=imports_letters"), None)
+    same(it.rows("SELECT wh FROM imports LIMIT 9"), [[None], [None]])
+    says(letters(it)[2], "two versions")
 
 
 def debeziums_events_mark_what_was_deleted(pipe):
@@ -123,23 +144,46 @@ def debeziums_events_mark_what_was_deleted(pipe):
             row = {"meter_id": meter, "supplier": supplier}
             return key({"meter_id": meter}), value({"before": row if op == "d" else None, "after": row if op in "cru" else None, "op": op, "ts_ms": NOON_MS})
         it = pipe(f"debezium_{name}", 1, CONTRACTS)
-        send_pairs(it, [*(event("r", meter, "a") for meter in (1, 2, 3, 4)), event("d", 2, "a"), event("u", 1, "b"), (key({"meter_id": 4}), None), event("t", 1),
-                        event("d", 3), event("c", 3, "c"), (None, None), event("u", 3, "__debezium_unavailable_value")])
+        send_pairs(it, [*(event("r", meter, "a") for meter in (1, 2, 3, 4)), event("d", 2, "a"), event("u", 1, "b"), (key({"meter_id": 4}), None), event("m", 1),
+                        event("d", 3), event("c", 3, "c"), event("m", 3), event("u", 3, "__debezium_unavailable_value")])
         same(it.drain(*options, *flags, f"--dead-letter-table={it.name}_letters"), None)
         same(contracts(it), [[1, "b", False], [2, None, True], [3, "c", False], [4, None, True]])
         same(sorted(letters(it)), [7, 10, 11])
+        send_pairs(it, [event("c", 5), {"json": event("t", 1), "connect": (None, None), "avro": (key({"meter_id": 2}), event("u", 1)[1])}[name], event("c", 6)])
+        says(it.drain(*options, *flags, f"--dead-letter-table={it.name}_letters"), "offset 13: ")
+        same([meter for meter, *_ in contracts(it)], [1, 2, 3, 4, 5])
 
 
 def an_envelope_needs_a_table_in_which_a_deletion_counts(pipe):
     flags = ["--envelope=upsert", "--deleted-column=deleted"]
     says(pipe("keyless", 1, CONTRACTS.replace(" PRIMARY KEY", "")).drain(*flags), "primary key")
-    it = pipe("versioned", 1, "(meter_id BIGINT PRIMARY KEY, supplier TEXT, deleted BOOLEAN, v BIGINT) WITH (version_column = 'v')")
+    it = pipe("versioned", 1, "(meter_id BIGINT PRIMARY KEY, supplier TEXT, deleted BOOLEAN, v TIMESTAMP) WITH (version_column = 'v')")
     says(it.drain("--envelope=upsert", "--deleted-column=supplier"), "BOOLEAN")
-    says(it.drain(*flags), "--field v=@offset")
-    send_pairs(it, [("1", {"meter_id": 1, "supplier": "a"}), ("2", {"meter_id": 2}), ('"1"', None), ("two", None), ({"id": 2}, None), ("3", '[{"meter_id": 3}]')])
-    same(it.drain(*flags, "--field=v=@offset", "--dead-letter-table=versioned_letters"), None)
+    says(it.drain(*flags), "--field v=@timestamp")
+    says(it.drain(*flags, "--field=v=@offset"), "no version")
+    send_pairs(it, [("1", {"meter_id": 1, "supplier": "a"}), ("2", {"meter_id": 2}), ('"1"', None), ("3", '[{"meter_id": 3}]'), ({"id": 2}, None)])
+    says(it.drain(*flags, "--field=v=@timestamp", "--dead-letter-table=versioned_letters"), "offset 4: its key names no row")
     same(contracts(it), [[1, None, True], [2, None, False]])
-    same(sorted(letters(it)), [3, 4, 5])
+    same(sorted(letters(it)), [3])
+
+
+def a_gap_that_may_have_held_a_tombstone_stops_the_consumer(pipe):
+    """The marker of a transaction leaves the same gap as a purged tombstone, and needs no wait for the cleaner."""
+    flags = ["--envelope=upsert", "--deleted-column=deleted"]
+    for name, policy, kept_ms in ("purged", "compact", 1), ("unpurged", "compact", 86_400_000), ("uncompacted", "delete", 1):
+        it = pipe(name, 1, CONTRACTS, **{"cleanup.policy": policy, "delete.retention.ms": kept_ms})
+        send_pairs(it, [("1", {"meter_id": 1})])
+        same(it.drain(*flags), None)
+        producer = it.producer(**{"transactional.id": name})
+        producer.init_transactions(60)
+        for meter in 2, 3:
+            producer.begin_transaction()
+            send_pairs(it, [(str(meter), {"meter_id": meter})], producer)
+            producer.commit_transaction(60)
+        if name == "purged":
+            says(it.drain(*flags), "may have purged deletions")
+        same(it.drain(*flags, *["--skip-deleted"] * (name == "purged")), None)
+        same(len(contracts(it)), 3)
 
 
 def points_and_deletions_count_once_while_consumers_are_killed(pipe):
@@ -173,7 +217,9 @@ TESTS = [
     a_small_message_with_vast_rows_is_a_dead_letter,
     avro_has_arrays_within_arrays,
     protobuf_follows_its_schema_and_imports,
+    protobuf_is_read_with_the_version_of_an_import_that_it_names,
     debeziums_events_mark_what_was_deleted,
     an_envelope_needs_a_table_in_which_a_deletion_counts,
+    a_gap_that_may_have_held_a_tombstone_stops_the_consumer,
     points_and_deletions_count_once_while_consumers_are_killed,
 ]

@@ -1,7 +1,4 @@
 //! How the values of an Avro schema are laid out, and what its annotations say of them.
-//!
-//! The library that decodes them takes any branch of an optional value that is not 0 for 1, and any such
-//! byte for true. A record under a wrong schema would so give a row. Each is therefore walked here first.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,24 +12,31 @@ const MOST_EMPTY_PARTS: usize = 1 << 20;
 const MOST_PARTS_A_BYTE: usize = 16;
 
 pub struct Shape {
-    kind: Kind,
-    /// What Kafka Connect calls it.
+    pub(super) kind: Kind,
+    /// What Avro calls it, or else Kafka Connect.
     pub logical: Option<Logical>,
+    /// Whether only Connect gives it a meaning, so that to Avro it is a plain number.
+    pub is_plain: bool,
     pub is_uuid: bool,
     /// That of a decimal, which some programs write in quotes, or only among Connect's parameters.
     pub scale: Option<i32>,
 }
 
-enum Kind {
-    /// So many bytes, which are none for a null.
+pub(super) enum Kind {
+    Null,
+    /// So many bytes.
     Fixed(usize),
     Boolean,
     Int,
     Long,
+    Float,
+    Double,
+    /// Months, days and milliseconds.
+    Duration,
     /// A length, and as many bytes.
     Bytes,
-    /// One of so many symbols.
-    Enum(usize),
+    Text,
+    Enum(Vec<String>),
     Record(Vec<(String, Arc<Shape>)>),
     Array(Arc<Shape>),
     Map(Arc<Shape>),
@@ -62,15 +66,19 @@ impl Shape {
                 Kind::Union(branches.iter().map(inner).collect::<Option<_>>()?)
             }
             Value::String(kind) => match kind.as_str() {
-                "null" => Kind::Fixed(0),
+                "null" => Kind::Null,
                 "boolean" => Kind::Boolean,
                 "int" => Kind::Int,
                 "long" => Kind::Long,
-                "float" => Kind::Fixed(4),
-                "double" => Kind::Fixed(8),
-                "bytes" | "string" => Kind::Bytes,
+                "float" => Kind::Float,
+                "double" => Kind::Double,
+                "bytes" => Kind::Bytes,
+                "string" => Kind::Text,
+                "fixed" if schema["logicalType"] == "duration" && schema["size"] == 12 => {
+                    Kind::Duration
+                }
                 "fixed" => Kind::Fixed(schema["size"].as_u64()? as usize),
-                "enum" => Kind::Enum(schema["symbols"].as_array()?.len()),
+                "enum" => Kind::Enum(serde_json::from_value(schema["symbols"].clone()).ok()?),
                 "array" => Kind::Array(inner(&schema["items"])?),
                 "map" => Kind::Map(inner(&schema["values"])?),
                 "record" => {
@@ -89,59 +97,54 @@ impl Shape {
             _ => return None,
         };
         let logical = schema["connect.name"].as_str().or(name.as_deref()).and_then(Logical::named);
-        let is_decimal = schema["logicalType"] == "decimal" || logical == Some(Logical::Decimal);
+        let own = schema["logicalType"].as_str().and_then(Logical::of_avro);
+        let (logical, is_plain) = (own.or(logical), own.is_none());
+        let is_decimal = logical == Some(Logical::Decimal);
         let scales = [&schema["scale"], &schema["connect.parameters"]["scale"]];
         let scale = scales.into_iter().find(|it| is_decimal && !it.is_null());
         let scale = scale.map(|it| it.to_string().trim_matches('"').parse()).transpose().ok()?;
+        let scale = scale.or((schema["logicalType"] == "decimal").then_some(0));
         let is_uuid = schema["logicalType"] == "uuid";
-        let shape = Arc::new(Self { kind, logical, is_uuid, scale });
+        let shape = Arc::new(Self { kind, logical, is_plain, is_uuid, scale });
         named.extend(name.map(|name| (name, shape.clone())));
         Some(shape)
-    }
-
-    /// That of a record's field. Of an optional one it is the shape of its value, and of an array that of an item.
-    pub fn field(&self, name: &str) -> Option<&Self> {
-        let Kind::Record(fields) = &self.kind else { return None };
-        fields.iter().find(|(it, _)| it == name)?.1.of_value()
-    }
-
-    fn of_value(&self) -> Option<&Self> {
-        match &self.kind {
-            Kind::Union(branches) => {
-                branches.iter().find(|it| !matches!(it.kind, Kind::Fixed(0)))?.of_value()
-            }
-            Kind::Array(item) => item.of_value(),
-            _ => Some(self),
-        }
-    }
-
-    /// Whether some bytes are exactly one value.
-    pub fn fits(&self, bytes: &[u8]) -> bool {
-        let mut walk = Walk { bytes, parts: MOST_PARTS_A_BYTE * bytes.len() + MOST_EMPTY_PARTS };
-        walk.value(self).is_some() && walk.bytes.is_empty()
     }
 }
 
 /// What is left of a value, and how many more parts it may have.
-struct Walk<'a> {
-    bytes: &'a [u8],
+pub(super) struct Walk<'a> {
+    pub bytes: &'a [u8],
     parts: usize,
 }
 
-impl Walk<'_> {
-    fn value(&mut self, shape: &Shape) -> Option<()> {
+impl<'a> Walk<'a> {
+    pub fn over(bytes: &'a [u8]) -> Self {
+        Self { bytes, parts: MOST_PARTS_A_BYTE * bytes.len() + MOST_EMPTY_PARTS }
+    }
+
+    /// For a part of a value that has been walked whole.
+    pub fn without_limit(self) -> Self {
+        Self { parts: usize::MAX, ..self }
+    }
+
+    /// Passes over one value, if that fits its shape.
+    pub fn value(&mut self, shape: &Shape) -> Option<()> {
         self.parts = self.parts.checked_sub(1)?;
         match &shape.kind {
+            Kind::Null => Some(()),
+            Kind::Float => self.bytes.split_off(..4).map(drop),
+            Kind::Double => self.bytes.split_off(..8).map(drop),
+            Kind::Duration => self.bytes.split_off(..12).map(drop),
             Kind::Fixed(length) => self.bytes.split_off(..*length).map(drop),
             Kind::Boolean => (*self.bytes.split_off_first()? <= 1).then_some(()),
             Kind::Int => i32::try_from(self.long()?).ok().map(drop),
             Kind::Long => self.long().map(drop),
-            Kind::Bytes => self.counted_bytes(),
-            Kind::Enum(symbols) => (self.count()? < *symbols).then_some(()),
+            Kind::Bytes | Kind::Text => self.counted_bytes().map(drop),
+            Kind::Enum(symbols) => (self.count()? < symbols.len()).then_some(()),
             Kind::Record(fields) => fields.iter().try_for_each(|(_, field)| self.value(field)),
             Kind::Array(item) => self.blocks(|walk| walk.value(item)),
             Kind::Map(item) => {
-                self.blocks(|walk| walk.counted_bytes().and_then(|()| walk.value(item)))
+                self.blocks(|walk| walk.counted_bytes().and_then(|_| walk.value(item)))
             }
             Kind::Union(branches) => {
                 let branch = branches.get(self.count()?)?;
@@ -151,7 +154,7 @@ impl Walk<'_> {
     }
 
     /// Each block has a count of items, and after a negative one their size. An empty block is the last.
-    fn blocks(&mut self, item: impl Fn(&mut Self) -> Option<()>) -> Option<()> {
+    pub fn blocks(&mut self, mut item: impl FnMut(&mut Self) -> Option<()>) -> Option<()> {
         loop {
             let count = self.long()?;
             if count == 0 {
@@ -163,17 +166,17 @@ impl Walk<'_> {
         }
     }
 
-    fn counted_bytes(&mut self) -> Option<()> {
+    pub fn counted_bytes(&mut self) -> Option<&'a [u8]> {
         let length = self.count()?;
-        self.bytes.split_off(..length).map(drop)
+        self.bytes.split_off(..length)
     }
 
-    fn count(&mut self) -> Option<usize> {
+    pub fn count(&mut self) -> Option<usize> {
         self.long()?.try_into().ok()
     }
 
     /// A varint in zigzag coding.
-    fn long(&mut self) -> Option<i64> {
+    pub fn long(&mut self) -> Option<i64> {
         let last = self.bytes.iter().take(10).position(|byte| *byte < 0x80)?;
         let groups = self.bytes.split_off(..=last)?.iter().rev();
         let coded = groups.fold(0, |high: u128, byte| high << 7 | u128::from(byte & 0x7f));
@@ -184,7 +187,7 @@ impl Walk<'_> {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::Avro, *};
 
     #[test]
     fn only_a_value_of_the_schema_fits() {
@@ -211,7 +214,8 @@ mod tests {
         ];
         for (schema, good, bad) in cases {
             let shape = Shape::of(schema).unwrap();
-            assert!(shape.fits(good) && !bad.iter().any(|it| shape.fits(it)), "{schema}");
+            let fits = |bytes| Avro::new(&shape, bytes).is_ok();
+            assert!(fits(good) && !bad.iter().any(|it| fits(it)), "{schema}");
         }
     }
 }

@@ -11,8 +11,11 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, ensure};
-use arrow::{array::RecordBatch, compute::concat_batches};
+use anyhow::{Context, Result, bail, ensure};
+use arrow::{
+    array::{AsArray, RecordBatch},
+    compute::concat_batches,
+};
 use krafka::ConsumerRecord;
 use serde_json::value::RawValue;
 use tallyfold_ingest::{Format, check};
@@ -22,13 +25,13 @@ use tokio::task::spawn_blocking;
 
 use super::{
     changes,
-    envelope::Changes,
+    envelope::{Changes, from_time},
     mapping::{LARGEST_ROWS_BYTES, Mapping},
     reader::has_value,
-    registry::{Registry, Schemas, framed, schema_id},
+    registry::{Registry, Schemas, framed},
     staging::{Staging, rows_of},
 };
-use crate::connect::KnownTable;
+use crate::{connect::KnownTable, load::column_named};
 
 /// Some records that do not read as one body are split into so many parts.
 const PARTS: usize = 16;
@@ -88,7 +91,21 @@ pub struct Decoded {
 /// A record that gives no rows, because some part of it does not fit the table.
 pub struct Reject {
     pub record: ConsumerRecord,
+    pub refusal: Refusal,
+}
+
+/// Why some records give no rows.
+#[derive(Debug)]
+pub struct Refusal {
     pub why: String,
+    /// Whether a deletion may be lost, which a dead letter would hide.
+    pub stops: bool,
+}
+
+impl From<String> for Refusal {
+    fn from(why: String) -> Self {
+        Self { why, stops: false }
+    }
 }
 
 impl Decoder {
@@ -170,6 +187,16 @@ impl Decoder {
     /// A header or a mapping that does not fit is no record's fault.
     fn checked(self) -> Result<Self> {
         self.mapping.check(&self.table.spec)?;
+        let is_version = |name: &String| {
+            column_named(&self.table.spec, name).map(|it| &it.name)
+                == self.table.version_column.as_ref()
+        };
+        if let Some(name) = self.mapping.columns_that_read("@offset").find(|it| is_version(it)) {
+            bail!(
+                "@offset is no version, since each partition counts by itself; {}",
+                from_time(name)
+            );
+        }
         self.read_body([]).context("the columns of the records do not fit the table")?;
         self.with_reading()
     }
@@ -192,7 +219,17 @@ impl Decoder {
 
     /// Whether a record is read at all.
     fn may_give_rows(&self, record: &ConsumerRecord) -> bool {
-        has_value(record) || record.value.is_none() && self.mapping.envelope.is_some()
+        has_value(record) || record.value.is_none() && self.mapping.names_rows_by_keys()
+    }
+
+    /// The refusal of some rows that have been read.
+    pub fn refusal_of(&self, rows: &RecordBatch, why: String) -> Refusal {
+        let deleted = self.mapping.deleted_column.as_deref();
+        let deleted = deleted.and_then(|it| column_named(&self.table.spec, it));
+        match deleted.is_some_and(|it| rows[&it.name].as_boolean().true_count() > 0) {
+            true => Refusal { why: format!("its deletion cannot be saved: {why}"), stops: true },
+            false => why.into(),
+        }
     }
 
     /// Decodes some of these records. Gives nothing if their rows together would take too much memory.
@@ -205,7 +242,10 @@ impl Decoder {
         let schemas = match &self.registry {
             Some(registry) => {
                 let read = all[positions.clone()].iter().filter(|it| self.may_give_rows(it));
-                registry.schemas_of(read.filter_map(schema_id).collect()).await?
+                let has_keys = self.mapping.names_rows_by_keys() && !self.mapping.integer_keys;
+                let parts =
+                    read.flat_map(|it| [it.value.as_ref(), it.key.as_ref().filter(|_| has_keys)]);
+                registry.schemas_of(parts.filter_map(|it| Some(framed(it?)?.0)).collect()).await?
             }
             None => Schemas::new(),
         };
@@ -219,8 +259,10 @@ impl Decoder {
             valued = records.iter().filter(|it| self.may_give_rows(it)).cloned().collect();
         }
         if self.table.key.is_some() && self.mapping.envelope.is_none() {
-            let reject =
-                |it: &ConsumerRecord| Reject { record: it.clone(), why: changes::TOMBSTONE.into() };
+            let reject = |it: &ConsumerRecord| Reject {
+                record: it.clone(),
+                refusal: changes::TOMBSTONE.to_owned().into(),
+            };
             rejects.extend(records.iter().filter(|it| it.value.is_none()).map(reject));
         }
         let empty = records.len() - valued.len() - rejects.len();
@@ -241,8 +283,8 @@ impl Decoder {
         let schema = self.table.spec.arrow_schema();
         match (self.read(schemas, records), records) {
             (Ok(rows), _) => return Ok(Some(rows)),
-            (Err(why), [record]) => {
-                rejects.push(Reject { record: record.clone(), why });
+            (Err(refusal), [record]) => {
+                rejects.push(Reject { record: record.clone(), refusal });
                 return Ok(Some(RecordBatch::new_empty(schema)));
             }
             (Err(_), _) => {}
@@ -261,21 +303,22 @@ impl Decoder {
     }
 
     /// The rows of all these records, or why they cannot be read together.
-    fn read(&self, schemas: &Schemas, records: &[ConsumerRecord]) -> Result<RecordBatch, String> {
+    fn read(&self, schemas: &Schemas, records: &[ConsumerRecord]) -> Result<RecordBatch, Refusal> {
         let read = || match &*self.reading {
-            Reading::Plain => self.read_plain(records),
+            Reading::Plain => {
+                let rows = self.read_plain(records)?;
+                Ok(changes::check_values_are_given(&rows).map(|()| rows)?)
+            }
             Reading::Staged(staging) => {
-                rows_of(&self.table.spec, staging.read(self.format, schemas, records)?)
+                Ok(rows_of(&self.table.spec, staging.read(self.format, schemas, records)?)?)
             }
             Reading::Changes(changes) => changes.read(self.format, schemas, records),
         };
         // A library may answer a malformed record with a panic.
-        let rows = catch_unwind(AssertUnwindSafe(read)).map_err(|_| "it is malformed")??;
-        changes::check_values_are_given(&rows)?;
-        self.planner
-            .check_rows(&self.table.spec, &rows)
-            .map(|()| rows)
-            .map_err(|error| error.message)
+        let rows =
+            catch_unwind(AssertUnwindSafe(read)).map_err(|_| "it is malformed".to_owned())??;
+        let checked = self.planner.check_rows(&self.table.spec, &rows);
+        checked.map_err(|error| self.refusal_of(&rows, error.message)).map(|()| rows)
     }
 
     fn read_plain(&self, records: &[ConsumerRecord]) -> Result<RecordBatch, String> {
@@ -343,5 +386,7 @@ pub fn reason(Error { message, .. }: Error, is_one_line: bool) -> String {
     }
 }
 
+#[cfg(test)]
+mod mapping_tests;
 #[cfg(test)]
 mod tests;

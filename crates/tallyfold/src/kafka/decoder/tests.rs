@@ -2,7 +2,7 @@ use arrow::{array::AsArray, datatypes::Int32Type};
 use tallyfold_model::{Column, ColumnType};
 
 use super::*;
-use crate::kafka::{avro, mapping::field_named, registry::Schema};
+use crate::kafka::{mapping::field_named, registry::Schema};
 
 fn decoder(format: RecordFormat, columns: Option<Vec<String>>) -> Result<Decoder> {
     let n = Column { name: "n".into(), column_type: ColumnType::Int, nullable: false };
@@ -100,7 +100,7 @@ fn fields_that_go_by_place_follow_a_renamed_and_retyped_column() {
 /// The `note` of the row that one record gives, or why it is bad.
 fn note_of(format: RecordFormat, schemas: &Schemas, value: Vec<u8>) -> Result<String, String> {
     let record = ConsumerRecord::new("topic", 0, 0, None, Some(value.into()));
-    let rows = decoder(format, None).unwrap().read(schemas, &[record])?;
+    let rows = decoder(format, None).unwrap().read(schemas, &[record]).map_err(|it| it.why)?;
     Ok(rows.column(1).as_string::<i32>().value(0).into())
 }
 
@@ -110,13 +110,16 @@ fn an_avro_value_is_read_as_its_schema_says_or_is_bad() {
         let fields =
             format!(r#"{{"name": "n", "type": "int"}}, {{"name": "note", "type": {kind}}}"#);
         let schema = format!(r#"{{"type": "record", "name": "R", "fields": [{fields}]}}"#);
-        let schemas = Schemas::from([(1, avro::Schema::new(1, schema).map(Schema::Avro).into())]);
+        let schemas = Schemas::from([(1, Schema::of_avro(&schema).into())]);
         note_of(RecordFormat::Avro, &schemas, [b"\0\0\0\0\x01\x02", value].concat())
     };
     let serial = r#"{"type": "fixed", "name": "S", "size": 16}"#;
     assert_eq!(read(serial, b"1ESY116000012345").unwrap(), "1ESY116000012345");
     let uuid = serial.replace('}', r#", "logicalType": "uuid"}"#);
     assert_eq!(read(&uuid, &[0; 16]).unwrap(), uuid::Uuid::nil().to_string());
+    let spelled = r#"{"type": "string", "logicalType": "uuid"}"#;
+    let highest = format!("\x48{:X}", uuid::Uuid::max());
+    assert_eq!(read(spelled, highest.as_bytes()).unwrap(), uuid::Uuid::max().to_string());
     let day = r#"["null", {"type": "int", "connect.name": "io.debezium.time.Date"}]"#;
     assert_eq!(read(day, b"\x02\x04").unwrap(), "1970-01-03");
     assert!(read(day, b"\x0a\x04").unwrap_err().contains("not one value"));
@@ -130,14 +133,17 @@ fn an_avro_value_is_read_as_its_schema_says_or_is_bad() {
 fn a_nested_field_under_another_name_makes_its_record_bad() {
     let schema = r#"{"type": "record", "name": "R", "fields": [{"name": "n", "type": "int"},
         {"name": "a", "type": {"type": "record", "name": "A", "fields": [{"name": "c", "type": "int"}]}}]}"#;
-    let schemas =
-        Schemas::from([(1, avro::Schema::new(1, schema.into()).map(Schema::Avro).into())]);
+    let schemas = Schemas::from([(1, Schema::of_avro(schema).into())]);
     let refusal = |format, value: &'static [u8], ignore_extra_fields| {
         let fields = vec![field_named("note=a.b.text").unwrap()];
         let mapping = Mapping { fields, ignore_extra_fields, ..Mapping::default() };
         let table = decoder(format, None).unwrap().table;
         let record = ConsumerRecord::new("topic", 0, 0, None, Some(value.into()));
-        Decoder::new(table, format, None, mapping, None).unwrap().read(&schemas, &[record]).err()
+        Decoder::new(table, format, None, mapping, None)
+            .unwrap()
+            .read(&schemas, &[record])
+            .err()
+            .map(|it| it.why)
     };
     for (format, value, field) in [
         (RecordFormat::Json, &br#"{"n": 1, "a": {"b": {"Text": "x"}}}"#[..], "a.b.Text"),
@@ -194,7 +200,7 @@ fn mapped(fields: &[&str], avro_fields: Option<&str>, value: &[u8]) -> Result<St
     let schema = avro_fields.map(|rest| {
         let all = format!(r#"{{"name": "n", "type": "int"}}, {rest}"#);
         let schema = format!(r#"{{"type": "record", "name": "R", "fields": [{all}]}}"#);
-        (1, avro::Schema::new(1, schema).map(Schema::Avro).into())
+        (1, Schema::of_avro(&schema).into())
     });
     let (format, head) = match avro_fields {
         Some(_) => (RecordFormat::Avro, &b"\0\0\0\0\x01\x02"[..]),
@@ -202,21 +208,22 @@ fn mapped(fields: &[&str], avro_fields: Option<&str>, value: &[u8]) -> Result<St
     };
     let record = ConsumerRecord::new("topic", 0, 0, None, Some([head, value].concat().into()));
     let decoder = Decoder { mapping, ..decoder(format, None).unwrap() }.checked().unwrap();
-    let rows = decoder.read(&Schemas::from_iter(schema), &[record])?;
+    let rows = decoder.read(&Schemas::from_iter(schema), &[record]).map_err(|it| it.why)?;
     Ok(rows.column(1).as_string::<i32>().value(0).into())
 }
 
 #[test]
-fn a_path_through_anything_but_a_record_makes_its_record_bad() {
+fn a_path_through_a_value_without_fields_makes_its_record_bad() {
     let point = r#"{"type": "record", "name": "P", "fields": [{"name": "b", "type": "string"}]}"#;
     let read = |kind: &str, value| {
         mapped(&["note=a.b"], Some(&format!(r#"{{"name": "a", "type": {kind}}}"#)), value)
     };
     assert_eq!(read(point, b"\x02x").unwrap(), "x");
+    assert_eq!(read(r#"{"type": "map", "values": "string"}"#, b"\x02\x02b\x02x\0").unwrap(), "x");
+    assert_eq!(read(&format!(r#"["int", {point}]"#), b"\x02\x02x").unwrap(), "x");
     for refused in [
         read(&format!(r#"{{"type": "array", "items": {point}}}"#), b"\x02\x02x\0"),
-        read(r#"{"type": "map", "values": "string"}"#, b"\x02\x02b\x02x\0"),
-        read(&format!(r#"["int", {point}]"#), b"\x02\x02x"),
+        read(&format!(r#"["int", {point}]"#), b"\0\x02"),
         read(r#""string""#, b"\x02x"),
         mapped(&["note=a.b"], None, br#"{"n": 1, "a": [{"b": "x"}]}"#),
     ] {
