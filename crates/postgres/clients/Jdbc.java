@@ -67,6 +67,7 @@ class Jdbc {
       insert.setTimestamp(1, Timestamp.valueOf("2026-01-15 12:00:00"));
       insert.setDate(2, java.sql.Date.valueOf("2026-03-01"));
       insert.execute();
+      expect("12", statement.executeQuery("SELECT max(extract(hour FROM ts))::int AS hour FROM zurich"), "hour");
       var all = db.prepareStatement("SELECT * FROM zurich");
       for (int run = 0; run < 10; run++) {
         if (run == 8) statement.execute("ALTER TABLE zurich ADD COLUMN note TEXT");

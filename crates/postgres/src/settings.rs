@@ -88,17 +88,10 @@ impl Settings {
         values.insert("session_authorization", parameters.remove("user").unwrap_or_default());
         values.insert("backend_pid", pid.to_string());
         parameters.remove("database");
-        // JDBC sends the zone of its machine unasked. The reply tells it that the zone is UTC.
-        // It is known by the two settings that it sends beside that, which others spell otherwise or leave out.
-        let has = |name, value| parameters.get(name).is_some_and(|it| it == value);
-        if has("DateStyle", "ISO") && has("client_encoding", "UTF8") {
-            parameters.remove(TIME_ZONE);
-        }
         let options = options(&parameters.remove("options").unwrap_or_default())?;
         let mut settings = Self { initial: values.clone(), values, hidden: Values::new() };
         for (name, value) in options.iter().map(|(name, value)| (name, value)).chain(&parameters) {
-            let path = name.eq_ignore_ascii_case(SEARCH_PATH).then(|| with_folded_names(value));
-            settings.set(&[name, "=", path.as_ref().unwrap_or(value)])?;
+            settings.set(Assignment::of_text(false, name, Some(value)))?;
         }
         settings.initial = settings.values.clone();
         Ok(settings)
@@ -134,15 +127,18 @@ impl Settings {
         request(&self.values, sql)
     }
 
-    /// Runs the words that follow `SET`.
-    pub fn set(&mut self, words: &[&str]) -> Result<()> {
-        let Assignment { is_local, name, value } = Assignment::parse(words)?;
+    pub fn set(&mut self, Assignment { is_local, name, value }: Assignment) -> Result<()> {
         let name = self.name(&[name])?;
         let value = match (name, value) {
-            (_, ["default"]) | (TIME_ZONE, ["local"]) => self.initial[name].clone(),
-            (TIME_ZONE, words) => zone_named(words)?.to_string(),
-            (SEARCH_PATH, words) => search_path_named(words)?,
-            (_, words) => words.concat(),
+            (_, Given::Default) | (TIME_ZONE, Given::Words(["local"])) => {
+                self.initial[name].clone()
+            }
+            (TIME_ZONE, Given::Words(words)) => zone_named(words)?.to_string(),
+            (TIME_ZONE, Given::Text(text)) => zone_named(&[text])?.to_string(),
+            (SEARCH_PATH, Given::Words(words)) => search_path_named(&words.concat())?,
+            (SEARCH_PATH, Given::Text(text)) => search_path_named(&with_folded_names(text))?,
+            (_, Given::Words(words)) => words.concat(),
+            (_, Given::Text(text)) => text.into(),
         };
         if !FREE.iter().any(|free| free.0 == name) {
             let own = &self.values[name];
@@ -234,29 +230,49 @@ impl Settings {
     }
 }
 
-/// The words that follow `SET`.
+/// A new value for a setting.
 pub struct Assignment<'a> {
     is_local: bool,
     name: &'a str,
-    value: &'a [&'a str],
+    value: Given<'a>,
+}
+
+enum Given<'a> {
+    Default,
+    /// Those of a `SET`.
+    Words(&'a [&'a str]),
+    /// That of a connection's option or of `set_config`, in which no word is a keyword.
+    Text(&'a str),
 }
 
 impl<'a> Assignment<'a> {
+    /// Without a text, the setting gets its default.
+    pub fn of_text(is_local: bool, name: &'a str, text: Option<&'a str>) -> Self {
+        Self { is_local, name, value: text.map_or(Given::Default, Given::Text) }
+    }
+
+    /// The same for a `SET` whose `default` stood in quotes.
+    pub fn without_keyword(self) -> Self {
+        match self.value {
+            Given::Default => Self { value: Given::Text("default"), ..self },
+            _ => self,
+        }
+    }
+
+    /// From the words that follow `SET`.
     pub fn parse(words: &'a [&'a str]) -> Result<Self> {
         let (is_local, words) = match words {
             [scope @ ("local" | "session"), rest @ ..] => (*scope == "local", rest),
             _ => (false, words),
         };
-        match words {
-            ["time", "zone", value @ ..] => Ok(Self { is_local, name: "TimeZone", value }),
-            ["schema", value @ ..] if value.len() == 1 => {
-                Ok(Self { is_local, name: SEARCH_PATH, value })
-            }
-            [name, "=" | "to", value @ ..] if !value.is_empty() => {
-                Ok(Self { is_local, name, value })
-            }
-            _ => Err(Report::error("42601", "write SET name = value")),
-        }
+        let (name, value) = match words {
+            ["time", "zone", value @ ..] => (TIME_ZONE, value),
+            ["schema", value @ ..] if value.len() == 1 => (SEARCH_PATH, value),
+            [name, "=" | "to", value @ ..] if !value.is_empty() => (*name, value),
+            _ => return Err(Report::error("42601", "write SET name = value")),
+        };
+        let value = if value == ["default"] { Given::Default } else { Given::Words(value) };
+        Ok(Self { is_local, name, value })
     }
 }
 
@@ -344,8 +360,7 @@ fn with_folded_names(list: &str) -> String {
 }
 
 /// The list that follows `SET search_path`, as it is kept and shown.
-fn search_path_named(words: &[&str]) -> Result<String> {
-    let text = words.concat();
+fn search_path_named(text: &str) -> Result<String> {
     let schemas = Vec::from_iter(text.split(',').map(|it| it.trim().trim_matches(['"', '\''])));
     let is_plain = |it: char| matches!(it, 'a'..='z' | '0'..='9' | '_' | '$');
     let quoted =
@@ -413,10 +428,25 @@ mod tests {
     }
 
     #[test]
-    fn only_the_zone_in_a_greeting_of_jdbc_is_ignored() {
-        for (style, zone) in [("ISO", "UTC"), ("ISO, MDY", "Europe/Berlin")] {
-            let greeting =
-                [(TIME_ZONE, "Europe/Berlin"), ("client_encoding", "UTF8"), ("DateStyle", style)];
+    fn only_an_unquoted_word_is_a_keyword() {
+        let path_after = |assignment: Assignment| {
+            let mut settings = Settings::new(BTreeMap::new(), 1).unwrap();
+            settings.set(assignment).map(|()| settings.values[SEARCH_PATH].clone()).ok()
+        };
+        let of_text = |text| path_after(Assignment::of_text(false, SEARCH_PATH, text)).unwrap();
+        assert_eq!(
+            [Some("North, public"), Some("default"), None].map(of_text),
+            ["north, public", "default", "public"]
+        );
+        let quoted =
+            Assignment::parse(&[SEARCH_PATH, "=", "default"]).ok().map(Assignment::without_keyword);
+        assert_eq!(quoted.and_then(path_after).unwrap(), "default");
+    }
+
+    #[test]
+    fn a_greeting_of_jdbc_has_its_zone() {
+        for (sent, zone) in [("Europe/Berlin", "Europe/Berlin"), ("GMT-01:00", "<+01>-01")] {
+            let greeting = [(TIME_ZONE, sent), ("client_encoding", "UTF8"), ("DateStyle", "ISO")];
             let greeting = greeting.map(|(name, value)| (name.into(), value.into()));
             assert_eq!(Settings::new(greeting.into(), 1).unwrap().values[TIME_ZONE], zone);
         }

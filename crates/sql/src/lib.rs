@@ -148,7 +148,7 @@ pub use syntax::sql_of;
 pub use system::{Action, Fact, Signal, Subject, System, SystemQuery};
 pub use tallyfold_summary::{Moment, Numeric, Regression, Statistic};
 pub use text::{
-    LONG_TEXT_BYTES, bind, elements, full_name, has_returning, locate, mentions,
+    LONG_TEXT_BYTES, bind, elements, full_name, has_returning, locate, marked_words, mentions,
     operand_parameters, parameter_count, query_keyword, quoted, quoted_name, repeated_parameters,
     statements, token_places, without_constants, words, writing_verb,
 };

@@ -106,10 +106,15 @@ pub fn statements(sql: &str) -> Result<Vec<Range<usize>>> {
 
 /// The first words, signs and constants: without their quotes, or in lower case if they have none.
 pub fn words(sql: &str) -> Result<Vec<String>> {
+    Ok(marked_words(sql)?.into_iter().map(|(word, _)| word).collect())
+}
+
+/// The same, each with the quote that it stood in, if any.
+pub fn marked_words(sql: &str) -> Result<Vec<(String, Option<char>)>> {
     let word = |(token, _)| match token {
-        Token::Word(word) if word.quote_style.is_some() => word.value,
-        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
-        other => other.to_string().to_lowercase(),
+        Token::Word(word) if word.quote_style.is_some() => (word.value, word.quote_style),
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => (text, Some('\'')),
+        other => (other.to_string().to_lowercase(), None),
     };
     // A prefix may end in the middle of a few tokens, so it serves only if it has many to spare.
     let prefix = &sql[..sql.floor_char_boundary(LONG_TEXT_BYTES)];

@@ -12,6 +12,7 @@ use crate::{
     link::Link,
     report::{Report, Result, Severity},
     rows::Rows,
+    settings::Assignment,
     transaction::{Control, Isolation, Modes, Transaction, Write},
 };
 
@@ -104,9 +105,13 @@ impl Session {
 
     /// Runs the words that follow `SET`.
     pub(super) fn set(&mut self, words: &[&str]) -> Result<()> {
+        self.assign(Assignment::parse(words)?)
+    }
+
+    pub(super) fn assign(&mut self, assignment: Assignment) -> Result<()> {
         let was_read_only = self.settings.is_read_only();
         let isolation = self.settings.isolation();
-        self.settings.set(words)?;
+        self.settings.set(assignment)?;
         if isolation != self.settings.isolation() && self.transaction.is_under_way() {
             let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
             return Err(Report::error("25001", message));

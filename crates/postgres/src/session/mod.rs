@@ -26,7 +26,7 @@ use crate::{
     link::Link,
     report::{Report, Result, Severity},
     rows::{Cancel, Rows},
-    settings::Settings,
+    settings::{Assignment, Settings},
     statements::Statements,
     transaction::{Control, Transaction, Write},
 };
@@ -170,6 +170,12 @@ impl Session {
         }
         if let Some(call) = SetConfig::parse(sql)? {
             return self.set_config(&call);
+        }
+        if let ["set", .., "default"] = words[..]
+            && tallyfold_sql::marked_words(sql)?[words.len() - 1].1.is_some()
+        {
+            self.assign(Assignment::parse(&words[1..])?.without_keyword())?;
+            return Ok(Rows::none("SET"));
         }
         if let Some(rows) = self.command(&words)? {
             return Ok(rows);
