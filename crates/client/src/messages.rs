@@ -117,7 +117,7 @@ pub enum OnUnreachable {
 pub struct Answer {
     /// What each value of a row is.
     pub columns: Vec<Column>,
-    /// Integers keep all their digits; decimals and timestamps are strings.
+    /// Integers keep all their digits; decimals and timestamps are strings, of which only instants end in `Z`.
     pub rows: Vec<Vec<Value>>,
     /// The snapshot that it covers.
     pub snapshot: u64,

@@ -86,6 +86,17 @@ impl OutputColumn {
     pub fn type_name(&self) -> String {
         type_name(&self.data_type)
     }
+
+    /// Whether it is a wall-clock time, or has one in an array or a record.
+    pub fn has_wall_clock(&self) -> bool {
+        crate::types::holds(&self.sql_type, crate::types::is_wall_clock)
+    }
+
+    /// What an answer calls its type, which tells a wall-clock time from an instant.
+    pub fn shown_type_name(&self) -> String {
+        let shown = if self.has_wall_clock() { &self.sql_type } else { &self.data_type };
+        crate::types::type_name_with(shown, "TIMESTAMP WITHOUT TIME ZONE")
+    }
 }
 
 /// Fragments for the workers, and all that follows them.

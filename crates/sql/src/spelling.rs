@@ -78,7 +78,7 @@ pub fn clock(seconds: u64, out: &mut Vec<u8>) {
     out.extend_from_slice(&text);
 }
 
-/// An instant in UTC, on one of the [plain days](PLAIN_DAYS).
+/// A time without its zone, on one of the [plain days](PLAIN_DAYS).
 pub fn time(micros: i64, out: &mut Vec<u8>) {
     date(micros.div_euclid(TimeSpan::MICROS_PER_DAY), out);
     let micros = micros.rem_euclid(TimeSpan::MICROS_PER_DAY) as u64;
@@ -92,5 +92,4 @@ pub fn time(micros: i64, out: &mut Vec<u8>) {
             _ => digits(fraction, 6, out),
         }
     }
-    out.push(b'Z');
 }

@@ -89,6 +89,15 @@ pub(crate) fn erased(data_type: &DataType) -> DataType {
 
 /// What SQL calls a type that a query can return.
 pub fn type_name(data_type: &DataType) -> String {
+    type_name_with(data_type, "TIMESTAMP")
+}
+
+/// The same with this name for a [`wall_clock`] time.
+pub(crate) fn type_name_with(data_type: &DataType, wall_clock: &str) -> String {
+    let type_name = |part| type_name_with(part, wall_clock);
+    if is_wall_clock(data_type) {
+        return wall_clock.into();
+    }
     if is_numeric(data_type) {
         return "NUMERIC".into();
     }
@@ -103,8 +112,9 @@ pub fn type_name(data_type: &DataType) -> String {
         DataType::Binary => "BYTEA".into(),
         DataType::List(item) => format!("{}[]", type_name(item.data_type())),
         DataType::Struct(fields) => {
-            let describe = |f: &Field| format!("{} {}", f.name(), type_name(f.data_type()));
-            let fields: Vec<_> = fields.iter().map(|field| describe(field)).collect();
+            let fields =
+                fields.iter().map(|it| format!("{} {}", it.name(), type_name(it.data_type())));
+            let fields = Vec::from_iter(fields);
             format!("RECORD({})", fields.join(", "))
         }
         other => other.to_string(),

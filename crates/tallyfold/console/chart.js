@@ -1,6 +1,6 @@
 // One column of an answer, drawn: lines over time, or bars by label, with the band that holds the truth.
 
-import { byId, html, isNumeric, isTime, percent, text } from "./dom.js";
+import { byId, html, isNumeric, isTime, isWallClock, percent, text } from "./dom.js";
 import { neighbours } from "./ranks.js";
 import { promise } from "./result.js";
 
@@ -66,7 +66,9 @@ async function show(sql, answer, shape, measure, signal) {
       band: band(row),
     }));
     const { data, omitted, ...options } =
-      shape.time === undefined ? bars(points, column, shape.title) : lines(points, column, shape.time);
+      shape.time === undefined
+        ? bars(points, column, shape.title)
+        : lines(points, column, shape.time, isWallClock(answer.columns[shape.time]));
     plot?.destroy();
     plot = new uPlot({ width: byId("chart").clientWidth, height: HEIGHT, ...options }, data, byId("chart"));
     byId("band").textContent = `${caption} ${omitted ? `${omitted} more are not drawn.` : ""}`;
@@ -121,10 +123,11 @@ function withBand(plot, value, series, at) {
   return low && high ? `${shown} (${low} to ${high})` : shown;
 }
 
-function lines(points, column, time) {
+/** A wall-clock time is drawn as a clock in UTC would show it, so that the browser's zone does not move it. */
+function lines(points, column, time, isLocal) {
   const byName = new Map();
   for (const point of points) {
-    const seconds = Date.parse(point.row[time]) / 1000;
+    const seconds = Date.parse(isLocal ? `${point.row[time]}Z` : point.row[time]) / 1000;
     if (!byName.has(point.name)) byName.set(point.name, new Map());
     if (!Number.isNaN(seconds)) byName.get(point.name).set(seconds, point);
   }
@@ -138,7 +141,7 @@ function lines(points, column, time) {
   return {
     data: [times, ...drawn.flatMap(([, line]) => arrays(times.map((it) => line.get(it))))],
     omitted: byName.size - drawn.length,
-    series: [{ label: "UTC" }, ...drawn.flatMap(series)],
+    series: [{ label: isLocal ? "Wall clock" : "UTC" }, ...drawn.flatMap(series)],
     bands: drawn.map((_, nth) => ({ series: [3 * nth + 3, 3 * nth + 2], fill: `${COLOURS[nth]}40` })),
     tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
     axes: [axis(), valueAxis],

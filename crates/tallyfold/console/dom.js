@@ -41,7 +41,9 @@ export function text(value, type) {
 
 export const isNumeric = (column) => /^(INT|BIGINT|DECIMAL\(.*\)|DOUBLE PRECISION)$/.test(column.type);
 
-export const isTime = (column) => /^(TIMESTAMP|DATE)$/.test(column.type);
+export const isWallClock = (column) => column.type === "TIMESTAMP WITHOUT TIME ZONE";
+
+export const isTime = (column) => /^(TIMESTAMP|DATE)$/.test(column.type) || isWallClock(column);
 
 /** Waits so long, and then for as long as the tab is hidden. */
 export async function whileShown(pauseMs) {

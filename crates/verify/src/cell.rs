@@ -115,7 +115,8 @@ impl Cell {
             DataType::Timestamp(..) if decimals(&text) > 6 => Self::Text(text),
             // A cast takes only years of four digits.
             DataType::Timestamp(..)
-                if let Ok(time) = NaiveDateTime::parse_from_str(&text, "%FT%T%.fZ") =>
+                if let Ok(time) =
+                    NaiveDateTime::parse_from_str(text.trim_end_matches('Z'), "%FT%T%.f") =>
             {
                 Self::Whole(time.and_utc().timestamp_micros().into())
             }

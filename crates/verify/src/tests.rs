@@ -438,8 +438,8 @@ async fn a_condition_that_drops_false_and_unknown_alike_may_read_the_row_in_any_
 #[tokio::test]
 async fn a_value_is_not_rounded_before_it_is_compared() {
     let sql = "SELECT 2.25, DATE '2026-02-07', TIMESTAMP '2026-02-07 10:00:00.5'";
-    let right = ["2.25", "2026-02-07", "2026-02-07T10:00:00.500Z"];
-    let wrong = ["2.254", "2026-02-07T10:00:00", "2026-02-07T10:00:00.5000004Z"];
+    let right = ["2.25", "2026-02-07", "2026-02-07T10:00:00.500"];
+    let wrong = ["2.254", "2026-02-07T10:00:00", "2026-02-07T10:00:00.5000004"];
     let wrong = [0, 1, 2].map(|at| {
         let mut row = right;
         row[at] = wrong[at];
@@ -451,7 +451,7 @@ async fn a_value_is_not_rounded_before_it_is_compared() {
 #[tokio::test]
 async fn a_time_outside_the_years_of_four_digits_is_compared() {
     let sql = "SELECT TIMESTAMP '9999-12-31 12:00' + INTERVAL '1 day'";
-    let [right, wrong] = ["12", "13"].map(|it| json!([[format!("+10000-01-01T{it}:00:00Z")]]));
+    let [right, wrong] = ["12", "13"].map(|it| json!([[format!("+10000-01-01T{it}:00:00")]]));
     accepts_only(sql, &[right], &[wrong]).await;
 }
 

@@ -245,9 +245,7 @@ fn value(oid: u32, text: &str) -> Value {
         BOOL => Some((text == "t").into()),
         INT4 | INT8 => text.parse::<i64>().ok().map(Value::from),
         FLOAT8 => text.parse::<f64>().ok().filter(|it| it.is_finite()).map(Value::from),
-        TIMESTAMP | TIMESTAMPTZ => {
-            Some(format!("{}Z", text.trim_end_matches("+00").replace(' ', "T")).into())
-        }
+        TIMESTAMP | TIMESTAMPTZ => Some(text.replace("+00", "Z").replace(' ', "T").into()),
         _ => frequent_integers(text),
     };
     parsed.unwrap_or_else(|| text.into())

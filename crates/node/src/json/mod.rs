@@ -3,6 +3,7 @@
 //! The rows come before the closing fields, and those are written only once the rows have ended
 //! well. An answer that breaks off is therefore never valid JSON.
 
+pub(crate) mod kinds;
 mod sliced;
 pub(crate) mod value;
 
@@ -26,7 +27,7 @@ use tallyfold_sql::{Accuracy, Caveat, OutputColumn, batch_bytes};
 use tallyfold_summary::Bound;
 use tokio::{task::yield_now, time::Instant};
 
-use self::sliced::SlicedRows;
+use self::{kinds::Kinds, sliced::SlicedRows};
 use crate::{
     ask::{QUICK_PIECE_BYTES, in_pieces},
     encoded,
@@ -54,7 +55,7 @@ pub fn answer(
     } = answer;
     let opening = format!(r#"{{"columns":{},"rows":["#, self::columns(&columns));
     let mut is_first = true;
-    let rows = written(rows, cached).map_ok(move |bytes| {
+    let rows = written(rows, cached, Kinds::of(columns)).map_ok(move |bytes| {
         let has_spare_comma = !bytes.is_empty() && std::mem::take(&mut is_first);
         bytes.slice(usize::from(has_spare_comma)..)
     });
@@ -84,16 +85,22 @@ pub fn answer(
 fn written(
     rows: BoxStream<'static, Result<RecordBatch>>,
     cached: Option<CachedRows>,
+    kinds: Kinds,
 ) -> BoxStream<'static, Result<Bytes>> {
     if cached.is_some() {
-        return encoded(rows, cached, "json".into(), value::rows).map_ok(|it| it.all()).boxed();
+        let format = kinds.format("json");
+        let write = move |rows: &RecordBatch| value::rows(rows, &kinds);
+        return encoded(rows, cached, format, write).map_ok(|it| it.all()).boxed();
     }
-    let write = |piece: RecordBatch| async move {
-        if batch_bytes(&piece) <= QUICK_PIECE_BYTES {
-            return Ok(stream::iter([Ok(value::rows(&piece)?.all())]).left_stream());
+    let write = move |piece: RecordBatch| {
+        let kinds = kinds.clone();
+        async move {
+            if batch_bytes(&piece) <= QUICK_PIECE_BYTES {
+                return Ok(stream::iter([Ok(value::rows(&piece, &kinds)?.all())]).left_stream());
+            }
+            let slices = aside(true, async { SlicedRows::of(&piece, &kinds) }).await?;
+            Ok(stream::iter(slices).then(|slice| yield_now().map(|()| Ok(slice))).right_stream())
         }
-        let slices = aside(true, async { SlicedRows::of(&piece) }).await?;
-        Ok(stream::iter(slices).then(|slice| yield_now().map(|()| Ok(slice))).right_stream())
     };
     in_pieces(rows).and_then(write).try_flatten().boxed()
 }
@@ -182,7 +189,7 @@ impl<'a> Column<'a> {
                 }
             }),
         };
-        Self { name: &column.name, r#type: column.type_name(), exact: bound.is_none(), bound }
+        Self { name: &column.name, r#type: column.shown_type_name(), exact: bound.is_none(), bound }
     }
 }
 

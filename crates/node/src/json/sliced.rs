@@ -9,6 +9,7 @@ use serde_json::Value;
 use tallyfold_model::Result;
 
 use super::{
+    kinds::Kinds,
     text,
     value::{unwritable, values},
 };
@@ -26,8 +27,8 @@ enum Token {
 }
 
 impl SlicedRows {
-    pub fn of(batch: &RecordBatch) -> Result<Self> {
-        let columns = batch.columns().iter().map(values).collect::<Result<Vec<_>, _>>();
+    pub fn of(batch: &RecordBatch, kinds: &Kinds) -> Result<Self> {
+        let columns = kinds.columns(batch)?.iter().map(values).collect::<Result<Vec<_>, _>>();
         let mut columns = columns.map_err(unwritable)?;
         let mut tokens = Vec::new();
         for _ in 0..batch.num_rows() {
@@ -94,6 +95,7 @@ mod tests {
         array::{ArrayRef, Int64Array, ListArray, StringArray, StructArray},
         datatypes::Int32Type,
     };
+    use tallyfold_sql::OutputColumn;
 
     use super::*;
 
@@ -108,8 +110,13 @@ mod tests {
         let columns = [texts, numbers, lists, Arc::new(records.unwrap())];
         let batch = RecordBatch::try_from_iter(columns.map(|column| ("c", column))).unwrap();
 
-        let slices = Vec::from_iter(SlicedRows::of(&batch).unwrap());
+        let column = |it: &ArrayRef| {
+            let (data_type, sql_type) = (it.data_type().clone(), it.data_type().clone());
+            OutputColumn { data_type, sql_type, ..OutputColumn::of_text("c") }
+        };
+        let kinds = Kinds::of(batch.columns().iter().map(column).collect());
+        let slices = Vec::from_iter(SlicedRows::of(&batch, &kinds).unwrap());
         assert!(slices.iter().all(|slice| slice.len() < 8 * SLICE_BYTES));
-        assert!(slices.concat() == crate::json::value::rows(&batch).unwrap().all());
+        assert!(slices.concat() == crate::json::value::rows(&batch, &kinds).unwrap().all());
     }
 }

@@ -1,7 +1,8 @@
 //! SQL values as JSON, with nothing lost on the way.
 //!
 //! Integers keep all their digits and doubles round-trip. Decimals are strings, as are NaN and the
-//! infinities, for which JSON has no numbers. Timestamps are RFC 3339. All else is its text.
+//! infinities, for which JSON has no numbers. Instants are RFC 3339, and wall-clock times lack the `Z`.
+//! All else is its text.
 
 use std::{
     borrow::Cow,
@@ -11,7 +12,7 @@ use std::{
 use arrow::{
     array::{
         Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int32Array,
-        Int64Array, RecordBatch, StringArray,
+        Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
     },
     compute::cast,
     datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit, UInt64Type},
@@ -24,9 +25,11 @@ use tallyfold_query::EncodedRows;
 
 use tallyfold_sql::spelling;
 
+use super::kinds::{Kinds, UTC};
+
 const TEXT: FormatOptions = FormatOptions::new()
     .with_display_error(false)
-    .with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ"));
+    .with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.f"));
 
 /// A column that is ready to be written. The commonest types need no [`Value`] for each row.
 pub enum Column {
@@ -45,14 +48,15 @@ pub enum Spelling {
     /// With so many digits after the point.
     Decimal(u32),
     Date,
-    Time,
+    Instant,
+    WallClock,
 }
 
 impl Column {
-    pub fn all_of(batch: &RecordBatch) -> Result<Vec<Self>> {
+    pub fn all_of(batch: &RecordBatch, kinds: &Kinds) -> Result<Vec<Self>> {
         let column =
             |column| Self::direct(column).map_or_else(|| values(column).map(Self::Others), Ok);
-        batch.columns().iter().map(column).collect::<Result<_, _>>().map_err(unwritable)
+        kinds.columns(batch)?.iter().map(column).collect::<Result<_, _>>().map_err(unwritable)
     }
 
     /// `None` unless all its values can be written without a [`Value`].
@@ -82,9 +86,9 @@ impl Column {
                 Self::Spelled(decimals.unary(|it| it as i64), Spelling::Decimal(scale as u32))
             }
             DataType::Date32 => Self::Spelled(in_plain_years(integers()?, 1)?, Spelling::Date),
-            DataType::Timestamp(TimeUnit::Microsecond, _) => Self::Spelled(
+            DataType::Timestamp(TimeUnit::Microsecond, ref zone) => Self::Spelled(
                 in_plain_years(integers()?, TimeSpan::MICROS_PER_DAY)?,
-                Spelling::Time,
+                if zone.is_some() { Spelling::Instant } else { Spelling::WallClock },
             ),
             _ => return None,
         })
@@ -147,7 +151,11 @@ impl Spelling {
         match self {
             Self::Decimal(scale) => spelling::decimal(value, scale, out),
             Self::Date => spelling::date(value, out),
-            Self::Time => spelling::time(value, out),
+            Self::WallClock => spelling::time(value, out),
+            Self::Instant => {
+                spelling::time(value, out);
+                out.push(b'Z');
+            }
         }
     }
 }
@@ -161,8 +169,8 @@ pub fn csv_field(text: &str) -> Cow<'_, str> {
 }
 
 /// Each row as a comma and an array.
-pub fn rows(batch: &RecordBatch) -> Result<EncodedRows> {
-    let columns = Column::all_of(batch)?;
+pub fn rows(batch: &RecordBatch, kinds: &Kinds) -> Result<EncodedRows> {
+    let columns = Column::all_of(batch, kinds)?;
     EncodedRows::write(batch.num_rows(), |row, out| {
         out.extend_from_slice(b",[");
         for (at, column) in columns.iter().enumerate() {
@@ -206,19 +214,17 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
         DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
             values(&cast(column, &DataType::List(item.clone()))?)
         }
-        DataType::Timestamp(unit, Some(_)) => {
-            let since_1970 = cast(column, &DataType::Int64)?;
-            values(&cast(&since_1970, &DataType::Timestamp(*unit, None))?)
-        }
         DataType::Interval(_) | DataType::Time64(_) => values(&tallyfold_sql::as_text(column)?),
         // Writing a time is slow, and an answer has the same few again and again.
-        DataType::Timestamp(_, None) => {
-            let (text, mut written) = (ArrayFormatter::try_new(column, &TEXT)?, BTreeMap::new());
-            let times = cast(column, &DataType::Int64)?;
+        DataType::Timestamp(unit, zone) => {
+            let (times, end) =
+                (cast(column, &DataType::Int64)?, if zone.is_some() { "Z" } else { "" });
+            let clocks = cast(&times, &DataType::Timestamp(*unit, None))?;
+            let (text, mut written) = (ArrayFormatter::try_new(&clocks, &TEXT)?, BTreeMap::new());
             let write = |(row, time): (usize, Option<i64>)| match written.entry(time) {
                 Entry::Vacant(_) if time.is_none() => Ok(Value::Null),
                 Entry::Vacant(new) => {
-                    Ok(new.insert(Value::from(text.value(row).try_to_string()?)).clone())
+                    Ok(new.insert(Value::from(text.value(row).try_to_string()? + end)).clone())
                 }
                 Entry::Occupied(known) => Ok(known.get().clone()),
             };
@@ -253,6 +259,9 @@ pub fn key(key: &ClusterKey, column_type: ColumnType) -> Value {
             Ok(std::sync::Arc::new(digits) as ArrayRef)
         }
         ColumnType::Date => cast(&Int32Array::from(vec![number as i32]), &DataType::Date32),
+        ColumnType::Timestamp => Ok(std::sync::Arc::new(
+            TimestampMicrosecondArray::from(vec![number as i64]).with_timezone(UTC),
+        ) as ArrayRef),
         _ => cast(&Int64Array::from(vec![number as i64]), &column_type.arrow()),
     };
     column.and_then(|column| values(&column)).ok().and_then(|mut one| one.pop()).into()
@@ -274,9 +283,10 @@ mod tests {
                 let one = Decimal128Array::from(vec![Some(number.into()), None]);
                 std::sync::Arc::new(one.with_precision_and_scale(20, scale).unwrap()) as ArrayRef
             };
-            let time = DataType::Timestamp(TimeUnit::Microsecond, None);
+            let time = |zone| DataType::Timestamp(TimeUnit::Microsecond, zone);
             let others = [
-                cast(&Int64Array::from(vec![Some(number), None]), &time),
+                cast(&Int64Array::from(vec![Some(number), None]), &time(None)),
+                cast(&Int64Array::from(vec![Some(number), None]), &time(Some(UTC.into()))),
                 cast(&Int32Array::from(vec![Some(number as i32), None]), &DataType::Date32),
                 cast(&Int64Array::from(vec![Some(number), None]), &DataType::Float64),
             ];

@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use arrow::{array::AsArray, datatypes::TimestampMicrosecondType, ipc::reader::StreamReader};
 use serde_json::{Value, json};
 use tallyfold_client::{Failure, QueryRequest};
 
@@ -32,6 +33,38 @@ async fn every_type_comes_back_as_it_went_in() {
     let tables: Value = serde_json::from_slice(&tables).unwrap();
     let decimal = json!({"name": "d", "type": "DECIMAL(20,4)", "nullable": true});
     assert_eq!(tables["tables"][0]["columns"][3], decimal);
+}
+
+#[tokio::test]
+async fn a_time_keeps_its_kind_in_every_format() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t AS SELECT TIMESTAMPTZ '2026-07-01 10:00Z' AS ts").await;
+    let sql = "SELECT ts, local, ARRAY[local] AS locals, ROW(ts, local) AS pair \
+               FROM (SELECT ts, ts AT TIME ZONE 'Europe/Zurich' AS local FROM t) s LIMIT 1";
+    let ask = async |accept: &str| {
+        let http = tallyfold_client::builder().tls_certs_only([]).build().unwrap();
+        let request = http.post(format!("{}/v1/query", cluster.client(0).url()));
+        let reply = request.header("accept", accept).json(&json!({"sql": sql})).send().await;
+        reply.unwrap().bytes().await.unwrap()
+    };
+    let (instant, local) = ("2026-07-01T10:00:00Z", "2026-07-01T12:00:00");
+    let answer: Value = serde_json::from_slice(&ask("application/json").await).unwrap();
+    assert_eq!(answer["rows"], json!([[instant, local, [local], {"c0": instant, "c1": local}]]));
+    let types = [0, 1, 2].map(|at| &answer["columns"][at]["type"]);
+    assert_eq!(
+        types,
+        ["TIMESTAMP", "TIMESTAMP WITHOUT TIME ZONE", "TIMESTAMP WITHOUT TIME ZONE[]"]
+    );
+    assert!(
+        text(&ask("text/csv").await).contains(&format!("{instant},{local},\"[\"\"{local}\"\"]"))
+    );
+
+    let stream = ask("application/vnd.apache.arrow.stream").await;
+    let rows = StreamReader::try_new(&stream[..], None).unwrap().next().unwrap().unwrap();
+    let (locals, pair) = (rows["locals"].as_list::<i32>(), rows["pair"].as_struct());
+    let times = [&rows["ts"], &rows["local"], locals.values(), pair.column(0), pair.column(1)];
+    let zones = times.map(|it| it.as_primitive::<TimestampMicrosecondType>().timezone());
+    assert_eq!(zones, [Some("UTC"), None, None, Some("UTC"), None]);
 }
 
 #[tokio::test]
