@@ -8,7 +8,8 @@ use tallyfold_host::{DiskImage, Host, MemoryMachine};
 use tallyfold_ingest::Format;
 use tallyfold_ledger::{ErasureStep, Outdated, Step};
 use tallyfold_model::{
-    Attempt, Digest, NodeId, Predicate, Result, Snapshot, Span, TableSpec, WriterId, ZoneMap,
+    Attempt, ClusterKey, Digest, KeySet, NodeId, Predicate, Result, Snapshot, Span, TableSpec,
+    WriterId, ZoneMap,
 };
 use tallyfold_store::{Erasure, Store};
 use tokio::time::timeout;
@@ -715,6 +716,26 @@ async fn only_one_replica_readmits_its_files_although_all_are_ordered_to() {
     }
     assert!(digests.iter().all(|it| *it == digests[0]), "{digests:?}");
     assert_eq!(table.real_losses().count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_are_readmitted_may_have_any_cluster_by_value() {
+    let mut cluster = Cluster::with_epochs_of(8, 3).await;
+    replace_table(cluster.ledger(0), TableSpec { cluster_by: Some(0), ..table_of("v") }).await;
+    cluster.save(0..BATCHES).await;
+    cluster.save_csv(0, BATCHES, "v\n7\n-1").await.unwrap();
+    seconds(10).await;
+    order_readmission_beside_a_sound_replica(&mut cluster).await;
+    let may_have_the_negative = |cluster: &Cluster| {
+        let (ledger, shard) = (cluster.ledger(0), cluster.store(3).shards()[0]);
+        let statuses = ledger.shards(shard.table, ledger.applied()).unwrap();
+        let negative = KeySet::Only([ClusterKey::Number(-1)].into());
+        statuses.iter().any(|status| status.zone_map.keys.overlaps(&negative))
+    };
+    assert!(!may_have_the_negative(&cluster));
+    cluster.start(5, MemoryMachine::new(55)).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(2));
+    assert!(may_have_the_negative(&cluster));
 }
 
 /// Two replicas are put back from before an erasure, and the first is ordered to readmit its files. Gives the
