@@ -10,8 +10,8 @@ use futures::{
 };
 use tallyfold_ingest::{Intake, StagedBatch};
 use tallyfold_ledger::{Ledger, Step};
-use tallyfold_model::{Code, Error, Result, Span, Table, TableId, TimeSpan};
-use tallyfold_query::OwnRows;
+use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan};
+use tallyfold_query::{Gateway, OwnRows, QueryRequest};
 use tallyfold_sql::batch_bytes;
 
 use super::{
@@ -88,6 +88,21 @@ impl OwnRows for RowsSoFar {
         }
         let updated = self.writes.reads.get(&table).filter(|it| it.overwrites);
         updated.map_or(Ok(()), |it| it.require_unexpired(&self.ledger))
+    }
+
+    fn require_same_keys<'a>(
+        &'a self,
+        gateway: &'a Gateway,
+        request: &'a QueryRequest,
+        table: TableId,
+        at: Snapshot,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let reads = self.writes.reads.get(&table).filter(|it| !it.keys.is_empty());
+            let Some(reads) = reads else { return Ok(()) };
+            let since = |read: Snapshot| Span { after: read.min(at), through: at };
+            reads.require_same_keys(gateway, request, &gateway.committed_table(table)?, since).await
+        })
     }
 }
 

@@ -8,14 +8,18 @@ use arrow::{
     datatypes::DataType,
 };
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tallyfold_host::aside;
 use tallyfold_ingest::CopiedRows;
-use tallyfold_ledger::{Ledger, WriteSet};
+use tallyfold_ledger::{Ledger, WriteSet, conflict};
 use tallyfold_model::{Result, Snapshot, Span, Table, TimeSpan};
+use tallyfold_query::{Gateway, Overlay, QueryRequest};
 use tallyfold_sandbox::Reservation;
 use tallyfold_sql::{RowSet, Sandboxed, row_hashes};
 
 use super::{held::too_large, key_states::KeyStates, overtaken_by_expiry};
 
+pub(super) const QUERIES_AT_ONCE: usize = 4;
 /// Beyond so many buckets, a write is taken to meet any other at the same times.
 const MOST_BUCKETS: usize = 1024;
 /// Lists of keys are merged up to this length, so that many small statements are checked by few queries.
@@ -79,6 +83,20 @@ impl Reads {
         }
     }
 
+    /// Fails unless each key that it has written still has the row that it had, or still none. `unchecked` gives the
+    /// snapshots since a reading in which that is in doubt.
+    pub async fn require_same_keys(
+        &self,
+        gateway: &Gateway,
+        request: &QueryRequest,
+        table: &Arc<Table>,
+        unchecked: impl Fn(Snapshot) -> Span,
+    ) -> Result<()> {
+        let checks =
+            self.keys.iter().map(|it| it.check(gateway, request, table, unchecked(it.since)));
+        stream::iter(Vec::from_iter(checks)).buffer_unordered(QUERIES_AT_ONCE).try_collect().await
+    }
+
     /// The committed rows of which it has made updated copies, if any.
     pub fn copied(&self) -> Option<CopiedRows> {
         let &(WriteSet { table, times, .. }, since) = self.written.as_ref()?;
@@ -140,6 +158,28 @@ impl KeysRead {
         // The copy leaves the spare capacity behind.
         let encoded = Bytes::copy_from_slice(RowSet::new(keys)?.encoded());
         Ok(Self { encoded, types, count: keys[0].len(), times, since, digest, _reservation: None })
+    }
+
+    async fn check(
+        &self,
+        gateway: &Gateway,
+        request: &QueryRequest,
+        table: &Arc<Table>,
+        span: Span,
+    ) -> Result<()> {
+        let key = table.spec.primary_key.as_ref();
+        let Some(key) = key.filter(|_| !gateway.has_same_rows(table, self.times, span)) else {
+            return Ok(());
+        };
+        let listing = async { Overlay::default().among(table, &key.columns, self.keys()?.into()) };
+        let overlay = aside(self.is_long(), listing).await?;
+        let mut rows = gateway.rows(request, table, overlay, span.through).await?;
+        let mut found = 0_u128;
+        while let Some(piece) = rows.try_next().await? {
+            found = found.wrapping_add(aside(self.is_long(), async { digest(&piece) }).await?);
+        }
+        let changed = || conflict(format!("written to the same keys of {:?}", table.spec.name));
+        (found == self.digest).then_some(()).ok_or_else(changed)
     }
 
     /// Whether decoding its keys could hold up other tasks.

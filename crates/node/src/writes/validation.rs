@@ -13,8 +13,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join, stream};
-use tallyfold_host::aside;
+use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 use tallyfold_ledger::{
     CheckedWrites, CountedRows, Lock, LockRequest, Step, Transaction, conflict,
 };
@@ -24,13 +23,12 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     Writes,
-    reads::{KeysRead, Reads, digest},
+    reads::{QUERIES_AT_ONCE, Reads},
     redo::Redo,
     touched::Touched,
 };
 use crate::Front;
 
-const QUERIES_AT_ONCE: usize = 4;
 /// A large transaction asks for its lock once a check is this quick, or checks have ceased to get quicker.
 const QUICK_CHECK: Duration = Duration::from_millis(100);
 /// A check that takes longer goes on without its lock, and the next may take twice as long.
@@ -290,45 +288,14 @@ impl<'a> Validation<'a> {
         through: Snapshot,
     ) -> Result<()> {
         let unchecked = |read| self.unchecked(read, through);
-        let checks = match &table.spec.primary_key {
-            Some(key) => {
-                let check = |it: &'_ Arc<KeysRead>| {
-                    self.check_keys(table, &key.columns, it.clone(), unchecked(it.since))
-                        .left_future()
-                };
-                Vec::from_iter(reads.keys.iter().map(check))
-            }
-            None => {
-                let check = |it| {
-                    self.check_removal(table, it, reads.overwrites, unchecked(it.through))
-                        .right_future()
-                };
-                Vec::from_iter(steps.deletions(table.id).map(check))
-            }
-        };
+        if table.is_keyed() {
+            return reads
+                .require_same_keys(&self.front.gateway, self.request, table, unchecked)
+                .await;
+        }
+        let check = |it| self.check_removal(table, it, reads.overwrites, unchecked(it.through));
+        let checks = Vec::from_iter(steps.deletions(table.id).map(check));
         stream::iter(checks).buffer_unordered(QUERIES_AT_ONCE).try_collect().await
-    }
-
-    async fn check_keys(
-        &self,
-        table: &Arc<Table>,
-        columns: &[usize],
-        read: Arc<KeysRead>,
-        span: Span,
-    ) -> Result<()> {
-        let gateway = &self.front.gateway;
-        if gateway.has_same_rows(table, read.times, span) {
-            return Ok(());
-        }
-        let listing = async { Overlay::default().among(table, columns, read.keys()?.into()) };
-        let overlay = aside(read.is_long(), listing).await?;
-        let mut rows = gateway.rows(self.request, table, overlay, span.through).await?;
-        let mut found = 0_u128;
-        while let Some(piece) = rows.try_next().await? {
-            found = found.wrapping_add(aside(read.is_long(), async { digest(&piece) }).await?);
-        }
-        let changed = || conflict(format!("written to the same keys of {:?}", table.spec.name));
-        (found == read.digest).then_some(()).ok_or_else(changed)
     }
 
     /// A row that is only deleted may as well have been retracted. One that is updated would come back.

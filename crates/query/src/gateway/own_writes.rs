@@ -43,6 +43,16 @@ pub trait OwnRows: Send + Sync {
 
     /// Fails if rows that it has replaced or removed in a table may have expired since it found them.
     fn require_unexpired(&self, table: TableId) -> Result<()>;
+
+    /// Fails if a key that it has written in a table has another committed row at a snapshot than it found. Its own
+    /// row would hide one part of another's commit.
+    fn require_same_keys<'a>(
+        &'a self,
+        gateway: &'a Gateway,
+        request: &'a QueryRequest,
+        table: TableId,
+        at: Snapshot,
+    ) -> BoxFuture<'a, Result<()>>;
 }
 
 impl fmt::Debug for dyn OwnRows {
@@ -279,6 +289,10 @@ impl Statement<'_> {
             let is_truncated = self.has_emptied(transaction, table)?;
             if !is_truncated {
                 self.hide_deleted(transaction, table).await?;
+                if transaction.has_inserted(id) && !Transaction::is_pending(id) {
+                    let at = self.binding.at.fixed().unwrap_or_else(|| self.newest());
+                    own_rows.require_same_keys(&self.binding.gateway, request, id, at).await?;
+                }
             }
             let committed_width =
                 (!is_truncated).then(|| self.binding.gateway.committed_width(table));
