@@ -115,8 +115,8 @@ impl Destination {
     ) -> Result<Completed> {
         let Completion { manifest, previous, mode, lock, mut unlisted, mut leftovers } = completion;
         let keep_days = self.settle_keep_days(keep_days).await?;
-        if let Some(previous) = previous.filter(|_| keep_days > 0) {
-            self.keep_as_earlier(previous, &manifest).await?;
+        if keep_days > 0 {
+            self.keep_as_earlier(previous, &manifest, &unlisted).await?;
         }
         self.write_manifest(&manifest, mode).await?;
         drop(lock);

@@ -76,22 +76,40 @@ impl Destination {
         String::from_utf8_lossy(&text).trim().parse().map_err(damaged)
     }
 
-    /// Lets a backup outlast the one that is about to replace it. It is safe to repeat.
-    pub(crate) async fn keep_as_earlier(&self, old: &StoredManifest, new: &Manifest) -> Result<()> {
-        let Manifest { generation, snapshot, .. } = old.manifest;
-        let dropped = &self.paths_of(&old.manifest) - &self.paths_of(new);
-        if dropped.is_empty() && snapshot == new.snapshot {
-            return Ok(());
+    /// Lets the `old` backup, and all earlier ones, outlast the new one's deletion of the files that it leaves
+    /// `unlisted`. It is safe to repeat.
+    pub(crate) async fn keep_as_earlier(
+        &self,
+        old: Option<&StoredManifest>,
+        new: &Manifest,
+        unlisted: &BTreeSet<Path>,
+    ) -> Result<()> {
+        let mut dropped = BTreeSet::new();
+        if let Some(old) = old {
+            let Manifest { generation, snapshot, .. } = old.manifest;
+            dropped = &self.paths_of(&old.manifest) - &self.paths_of(new);
+            // It comes first, so that no file lies among the earlier ones which nothing lists.
+            if !dropped.is_empty() || snapshot != new.snapshot {
+                let seconds =
+                    old.written().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+                let name =
+                    format!("{}-{generation}-{snapshot}-{seconds}.json", old.manifest.series());
+                self.write(&self.path(MANIFESTS_FOLDER).join(name), old.manifest.encode().into())
+                    .await?;
+            }
         }
-        // It comes first, so that no file lies among the earlier ones which nothing lists.
-        let seconds = old.written().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let name = format!("{}-{generation}-{snapshot}-{seconds}.json", old.manifest.series());
-        self.write(&self.path(MANIFESTS_FOLDER).join(name), old.manifest.encode().into()).await?;
+        // Earlier backups may have shared these with one whose manifest has been moved away.
+        if !unlisted.is_subset(&dropped) {
+            let (needed, _) = self.files_of(&Vec::from_iter(&self.earlier().await?)).await?;
+            dropped.extend(
+                unlisted.iter().filter(|it| needed.contains(&self.earlier_path(it))).cloned(),
+            );
+        }
         let copies = stream::iter(dropped)
             .map(async |file| self.copy(&file, &self.earlier_path(&file)).await);
         copies.buffer_unordered(COPIED_AT_ONCE).try_collect().await.map_err(|error| {
             refused(format!(
-                "{}; the backup before this one needs that file, so run this one again, or give up the \
+                "{}; an earlier backup needs that file, so run this one again, or give up the \
                  earlier backups with --keep-days 0",
                 error.message
             ))
@@ -153,7 +171,8 @@ impl Destination {
                     files.extend(self.paths_in(&it).map(|(it, _)| self.earlier_path(&it)))
                 }
                 Err(error) if error.code != Code::Corrupt => return Err(error),
-                Ok(None) | Err(_) => are_sound = false,
+                Ok(None) => {}
+                Err(_) => are_sound = false,
             }
         }
         Ok((files, are_sound))

@@ -22,6 +22,16 @@ pub struct Hold {
     pub file: String,
 }
 
+/// What an empty file beside a hold says of it.
+#[derive(Clone, Copy)]
+pub enum HoldNote {
+    /// The holder has yet to leave its marker in the cluster. Any other hold without a marker is that of a restore
+    /// which has ended or been abandoned.
+    Pending,
+    /// Its snapshot was asked for by its number, and not as the newest.
+    Named,
+}
+
 impl Hold {
     /// One that is not renewed ends after so long, since it may keep erased rows.
     pub const LIFE: Duration = Duration::from_secs(24 * 3600);
@@ -38,23 +48,25 @@ impl Destination {
         Ok(self.read_manifest_at(&self.hold_path(cluster)).await?.map(|held| held.manifest))
     }
 
-    /// Notes whether the holder has yet to leave its marker in the cluster. Any other hold without a
-    /// marker is that of a restore which has ended or been abandoned.
-    pub async fn set_pending(&self, cluster: u32, is_pending: bool) -> Result<()> {
-        match is_pending {
-            true => self.write(&self.pending_path(cluster), Default::default()).await.map(drop),
-            false => self.delete(&[self.pending_path(cluster)]).await,
+    /// Notes something of a hold, or that it is no longer so.
+    pub async fn set_note(&self, cluster: u32, note: HoldNote, is_so: bool) -> Result<()> {
+        let path = self.note_path(cluster, note);
+        match is_so {
+            true => self.write(&path, Default::default()).await.map(drop),
+            false => self.delete(&[path]).await,
         }
     }
 
-    /// See [`Self::set_pending`].
-    pub async fn is_pending(&self, cluster: u32) -> Result<bool> {
-        Ok(self.read(&self.pending_path(cluster)).await?.is_some())
+    /// See [`Self::set_note`].
+    pub async fn has_note(&self, cluster: u32, note: HoldNote) -> Result<bool> {
+        Ok(self.read(&self.note_path(cluster, note)).await?.is_some())
     }
 
     /// Ends that hold.
     pub async fn release(&self, cluster: u32) -> Result<()> {
-        self.delete(&[self.hold_path(cluster), self.pending_path(cluster)]).await
+        let [pending, named] =
+            [HoldNote::Pending, HoldNote::Named].map(|it| self.note_path(cluster, it));
+        self.delete(&[self.hold_path(cluster), pending, named]).await
     }
 
     /// The holds with their manifests, if those can be read. Those that have outlived [`Hold::LIFE`] are deleted.
@@ -80,8 +92,12 @@ impl Destination {
         Ok(holds)
     }
 
-    fn pending_path(&self, cluster: u32) -> Path {
-        self.prefix.clone().join(HOLDS_FOLDER).join(format!("{cluster}.pending"))
+    fn note_path(&self, cluster: u32, note: HoldNote) -> Path {
+        let suffix = match note {
+            HoldNote::Pending => "pending",
+            HoldNote::Named => "named",
+        };
+        self.prefix.clone().join(HOLDS_FOLDER).join(format!("{cluster}.{suffix}"))
     }
 
     fn hold_path(&self, cluster: u32) -> Path {

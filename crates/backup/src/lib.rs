@@ -56,7 +56,7 @@ pub use declarations::RestoredDeclaration;
 pub use destination::{Destination, StoredFile, StoredManifest};
 pub use earlier::Earlier;
 pub use gateway::{Backups, PartReply, PartRequest};
-pub use hold::Hold;
+pub use hold::{Hold, HoldNote};
 pub use inventory::{Inventory, ShardSize};
 pub use location::{LONGEST_PART, Location};
 pub use manifest::{ETags, LostRows, Manifest, TableManifest, ViewManifest};

@@ -34,6 +34,11 @@ pub async fn manifest(
         return Ok(manifest);
     }
     newest?;
+    // Backups keep the files of an unfinished restore, even if they keep no earlier ones.
+    let mut held = source.holds().await?.into_iter().filter_map(|(_, manifest)| manifest);
+    if let Some(manifest) = held.find(|it| it.snapshot == wanted) {
+        return Ok(manifest);
+    }
     anyhow::bail!("{location} has no backup of snapshot {wanted}; --list shows those that it has")
 }
 

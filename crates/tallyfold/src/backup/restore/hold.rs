@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tallyfold_backup::{Destination, Manifest};
+use tallyfold_backup::{Destination, HoldNote, Manifest};
 use tallyfold_model::Snapshot;
 use tokio::time::sleep;
 
@@ -23,14 +23,24 @@ pub async fn take(
     if let Some(begun) = begun_backup(source, &backup, present).await?
         && wanted.is_none_or(|wanted| wanted == begun.snapshot)
     {
+        let is_older = wanted.is_none() && begun.snapshot != backup.snapshot;
+        if is_older && source.has_note(present.cluster, HoldNote::Named).await? {
+            bail!(
+                "a restore of snapshot {} into this cluster is unfinished; give --snapshot {0} to finish it, or \
+                 --snapshot {} to restore the newest instead",
+                begun.snapshot,
+                backup.snapshot
+            );
+        }
         hold(source, present.cluster, &begun).await;
         return Ok(begun);
     }
+    source.set_note(present.cluster, HoldNote::Named, wanted.is_some()).await.ok();
     loop {
         hold(source, present.cluster, &backup).await;
         let held = std::mem::replace(&mut backup, chosen().await?);
         if held.checksum() == backup.checksum() {
-            source.set_pending(present.cluster, true).await.ok();
+            source.set_note(present.cluster, HoldNote::Pending, true).await.ok();
             return Ok(backup);
         }
     }
@@ -52,7 +62,7 @@ async fn begun_backup(
 ) -> Result<Option<Manifest>> {
     let unfinished = Marker::of_series(present, &newest.series());
     let newest_id = Marker::new(newest).id;
-    let is_pending = source.is_pending(present.cluster).await;
+    let is_pending = source.has_note(present.cluster, HoldNote::Pending).await;
     match source.held_for(present.cluster).await {
         Ok(Some(held))
             if Marker::new(&held).found_in(present).is_some() || is_pending.clone()? =>

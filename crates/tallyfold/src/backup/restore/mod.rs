@@ -24,7 +24,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use tallyfold_backup::{
-    Destination, Inventory, Location, Manifest, RestoredDeclaration, TableManifest,
+    Destination, HoldNote, Inventory, Location, Manifest, RestoredDeclaration, TableManifest,
 };
 use tallyfold_client::{Client, Failure, QueryRequest};
 use tallyfold_model::{Code, Snapshot, TableId, Version};
@@ -204,7 +204,7 @@ impl Restore {
         }
         let present = &present;
         // Whoever may only read the backup has no hold.
-        self.source.set_pending(present.cluster, false).await.ok();
+        self.source.set_note(present.cluster, HoldNote::Pending, false).await.ok();
         let (sound, failure) = self.check_by_workers().await;
         if let Some(failure) = failure.as_ref().filter(|it| it.is_retryable()) {
             bail!("{failure}\nRun this again to finish.");
