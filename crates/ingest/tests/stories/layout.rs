@@ -318,3 +318,19 @@ async fn a_ledger_that_its_disks_have_stopped_says_so() {
     (0..3).for_each(|voter| cluster.machine(voter).fail_syncs(false));
     cluster.heal().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_hears_heartbeats_but_lacks_entries_has_not_caught_up() {
+    let cluster = Cluster::of(3).await;
+    let leader = cluster.ledger(0).leader().unwrap().0;
+    let slow = (leader + 1) % 3;
+    cluster.machine(slow).slow_syncs(|_| Duration::from_millis(900));
+    for seq in 0..5 {
+        cluster.save_csv(leader, seq, "v\n1").await.unwrap();
+    }
+    let (committed, status) = (cluster.ledger(leader).applied(), cluster.status(leader).await);
+    assert!(cluster.ledger(slow).is_caught_up() && cluster.ledger(slow).applied() < committed);
+    assert!(!status.healthy && !status.serving && !status.nodes[slow as usize].caught_up);
+    cluster.machine(slow).slow_syncs(|_| Duration::ZERO);
+    cluster.heal().await;
+}

@@ -3,6 +3,7 @@
 A voter is paused until the log no longer has what it lacks. Each table of its index then takes 8 s to sync, in place of
 being large, so the transfer of the ledger lasts. CONTROL=1 kills and starts it in place of the pause.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until
