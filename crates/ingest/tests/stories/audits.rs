@@ -15,6 +15,8 @@ fn cut_off(cluster: &Cluster, worker: u32, others: impl IntoIterator<Item = u32>
 
 /// Gives a worker all the entries that it has yet to hear of, less every third.
 async fn feed_with_holes(cluster: &Cluster, worker: u32) {
+    // A worker that found these at its start would take them for another history's.
+    seconds(1).await;
     let (shard, ledger) = (shard(cluster), cluster.ledger(0));
     let span = Span { after: cluster.store(worker).cursor(shard), through: ledger.applied() };
     let (mut rest, mut entries) = (span, Vec::<Entry>::new());

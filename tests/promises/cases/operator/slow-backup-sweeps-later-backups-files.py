@@ -1,6 +1,6 @@
 """P53, D65, D66, D67: a backup that the bucket keeps waiting at its very end deletes no file of the backups after it.
 
-One earlier backup is eight days old, by the bucket's dates. The read of its manifest, by the backup that is to delete it, gets
+One earlier backup is eight days old, by the bucket's dates. The first read of an earlier manifest, by the backup that is to delete it, gets
 `SlowDown` until two more backups have finished. CONTROL=1 refuses nothing, so the same backups run one after the other.
 """
 import re
@@ -16,7 +16,7 @@ PLACE = "s3://b/nightly"
 
 
 class Slow(Bucket):
-    """It copies objects, dates `old` eight days back, and slows down the first reader of that."""
+    """It copies objects, dates `old` eight days back, and slows down one reader of earlier manifests."""
 
     old = None
 
@@ -25,7 +25,7 @@ class Slow(Bucket):
         self.is_waiting, self.goes_on = threading.Event(), threading.Event()
 
     def answer(self, kind, key, query, headers, body):
-        if kind == "GET" and key == self.old and "Credential=slow/" in headers["Authorization"] and not self.goes_on.is_set():
+        if kind == "GET" and "earlier/manifests/" in key and "Credential=slow/" in headers["Authorization"] and not self.goes_on.is_set():
             self.is_waiting.set()
             return 503, b"<Error><Code>SlowDown</Code></Error>", {}
         if source := urllib.parse.unquote(headers.get("x-amz-copy-source", "")).lstrip("/")[2:]:
