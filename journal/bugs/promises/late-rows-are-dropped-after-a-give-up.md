@@ -15,4 +15,4 @@ The first guess was to cut every batch with a given-up record. But one that was 
 
 It costs the ledger one number for each producer with joined ranges, and a refusal in a table with losses one look-up. The replay of an expired batch by such a producer now has the reason `may_repeat_expired`, at which `load` and `kafka` stop. The count needs version 13.
 
-**Test.** The case, `floors::no_other_batch_is_cut_at_a_floor` in `queries`, and `joined_ranges_are_in_doubt_until_their_last_gap_is_filled`.
+**Test.** The case, `floors::no_other_batch_is_cut_at_a_floor` in `queries`, and `joined_ranges_are_in_doubt_until_their_last_gap_is_filled`. `a_file_that_is_cut_anew_revives_no_row` had a batch cut that reached beyond the loaded rows. It now demands a refusal for such a batch, and the cut for one that the loaded rows cover.

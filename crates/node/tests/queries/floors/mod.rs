@@ -118,11 +118,15 @@ async fn cut_anew() -> Result<()> {
     let (cluster, file) = (start("row").await?, "load~a.csv~1f~0");
     let [old, young] = [(0, -5 * HOUR), (1, 0)].map(|(nth, time)| format!("\n{nth},{}", at(time)));
     cluster.save("t", file, 0, &format!("nth,ts{old}{old}")).await?;
+    cluster.save("t", file, 2, &format!("nth,ts{old}")).await?;
     cluster.ask("ALTER TABLE t SET (retention = '2 hours')", None).await?;
     sleep(Duration::from_secs(10)).await;
     cluster.ask("ALTER TABLE t SET (retention = 'forever')", None).await?;
+    // Its last row was never loaded, and the ledger cannot tell whether that is a young one.
+    let beyond = cluster.save("t", file, 1, &format!("nth,ts{old}{young}{old}")).await;
+    ensure!(beyond.as_ref().is_err_and(|it| it.is(Reason::MayRepeatExpired)), "{beyond:?}");
     ensure!(cluster.save("t", file, 1, &format!("nth,ts{old}{young}")).await?.expired_rows == 1);
-    ensure!(cluster.ask("SELECT * FROM v ORDER BY 1", None).await?.rows == [[0, 2], [1, 1]]);
+    ensure!(cluster.ask("SELECT * FROM v ORDER BY 1", None).await?.rows == [[0, 3], [1, 1]]);
     Ok(())
 }
 
