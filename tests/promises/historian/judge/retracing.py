@@ -119,6 +119,10 @@ def refusals(world, verdict):
 def times(world, verdict):
     saves = [save for save in world.succeeded("save") if not save["duplicate"]]
     began = min((save["end"] for save in saves), default=NEVER)
+    # An earlier release knows a time only to the minute, and leaves no stamps.
+    finalized = [event["end"] for event in world.events["command"] if event.get("what") == "to finalize an upgrade" and "state" in event]
+    is_upgraded = world.events["finalization"] or any(fault["name"] == "upgrade" for fault in world.events["fault"])
+    stamped = max(finalized, default=NEVER) if is_upgraded else 0
     for event in world.events["answer"]:
         if not (time := event.get("as_of_time")) or event.get("status") not in (200, 400, 404, 410):
             continue
@@ -127,9 +131,9 @@ def times(world, verdict):
             is_clock_wrong = any("clocks" in fault and fault["start"] < event["end"] and event["start"] < fault["end"] for fault in world.events["fault"])
             verdict.check([20], is_clock_wrong, event, "a past time was refused as a bad one")
         elif event["status"] != 200:
-            verdict.check([20], faults and event["status"] == 410 or time < began + MOST_LAG_S, event, "a time was refused though there was no outage")
+            verdict.check([20], (faults or time < stamped + MOST_LAG_S) and event["status"] == 410 or time < began + MOST_LAG_S, event, "a time was refused though there was no outage")
         elif not any("clocks" in fault and fault["aim"] == "all" for fault in faults):
-            is_stale = world.has_changed("readings", event["snapshot"], world.seen.before(time - (SKEW_S if faults else 0)))
+            is_stale = world.has_changed("readings", event["snapshot"], world.seen.before(time - (MOST_LAG_S if time < stamped else SKEW_S if faults else 0)))
             is_later = any(save["start"] > time and save["snapshot"] <= event["snapshot"] for save in saves if world.saves[save["table"], save["producer"], save["seq"]][0] is save)
             verdict.check([20], not is_stale, event, "the snapshot for a time lacks a change that was confirmed before it")
             verdict.check([20, 47], not is_later, event, "the snapshot for a time has a batch that was sent later")
