@@ -54,20 +54,23 @@ impl Compaction {
         Ok(())
     }
 
-    /// Keeps the partitions' times current until `saving` ends.
-    pub async fn watch_during(&self, saving: impl Future<Output = Result<()>>) -> Result<()> {
+    /// Keeps the partitions' times current, and returns only if that fails.
+    pub async fn watch(&self) -> anyhow::Error {
         let mut ends = Ends::new();
-        let watch = async {
-            loop {
-                sleep(NOTE_EVERY).await;
-                self.note(&mut ends).await?;
+        loop {
+            sleep(NOTE_EVERY).await;
+            if let Err(error) = self.note(&mut ends).await {
+                return error;
             }
-        };
-        tokio::select! {
-            outcome = saving => outcome?,
-            outcome = watch => return outcome,
         }
-        self.note(&mut ends).await
+    }
+
+    /// Notes that all is saved which the topic held at a time.
+    pub async fn note_end(&self, time_ms: u64) -> Result<()> {
+        for (partition, _) in self.progress.all_saved() {
+            self.cluster.raise(&self.table, &self.producer(partition), time_ms).await?;
+        }
+        Ok(())
     }
 
     /// Takes the present end of each partition that awaits none, and notes the time of each end that has been saved.
@@ -108,6 +111,6 @@ impl Compaction {
     }
 }
 
-fn now_ms() -> u64 {
+pub fn now_ms() -> u64 {
     Utc::now().timestamp_millis() as u64
 }

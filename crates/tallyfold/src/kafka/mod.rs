@@ -41,6 +41,7 @@ mod writer;
 use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
@@ -108,7 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn consume(args: Args) -> Result<()> {
-    let progress = Arc::new(Progress::default());
+    let (progress, began_ms) = (Arc::new(Progress::default()), compaction::now_ms());
     let _metrics = match args.metrics {
         Some(address) => Some(progress.serve(address).await?),
         None => None,
@@ -156,19 +157,19 @@ async fn consume(args: Args) -> Result<()> {
     // One round is read while the one before it is saved. What was read before an error is saved too.
     let (rounds, to_save) = mpsc::channel(1);
     let reading = tokio::spawn(async move { reader.await?.run(rounds).await });
-    let saving = async {
-        match &compaction {
-            Some(compaction) => compaction.watch_during(writer.run(to_save)).await,
-            None => writer.run(to_save).await,
-        }
-    };
+    let watching = OptionFuture::from(compaction.as_ref().map(|it| it.watch()));
     tokio::select! {
-        outcome = saving => outcome?,
+        outcome = writer.run(to_save) => outcome?,
+        Some(error) = watching => return Err(error),
         error = writer.watch_offsets() => return Err(error),
         never = progress.watch(&topic, linger) => match never {},
     }
     progress.report();
-    reading.await?
+    reading.await??;
+    match compaction {
+        Some(compaction) => compaction.note_end(began_ms).await,
+        None => Ok(()),
+    }
 }
 
 /// Tries again for as long as the failure may pass, since a consumer is meant to outlast outages.

@@ -102,6 +102,15 @@ test("an analyst's visit", async (t) => {
     assert.ok(await page.isHidden("#answer"));
   });
 
+  await t.test("a wall-clock time is drawn as its clock shows it, and not called UTC", async () => {
+    await ask("SELECT ts AT TIME ZONE 'Europe/Zurich', sum(kwh) FROM t GROUP BY 1 ORDER BY 1");
+    assert.equal(await page.textContent("#rows td"), "2026-01-01T01:00:00");
+    assert.deepEqual(await page.evaluate(() => [plot.series[0].label, plot.data[0][0] * 1000]), [
+      "Wall clock",
+      Date.UTC(2026, 0, 1, 1),
+    ]);
+  });
+
   await t.test("the fields of a record keep their order", async () => {
     await ask("SELECT approx_top_k(kwh, 1), ROW(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) FROM t WHERE kwh = 71");
     assert.deepEqual(await page.locator("#rows td").allTextContents(), [

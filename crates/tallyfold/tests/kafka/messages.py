@@ -180,10 +180,13 @@ def a_gap_that_may_have_held_a_tombstone_stops_the_consumer(pipe):
             producer.begin_transaction()
             send_pairs(it, [(str(meter), {"meter_id": meter})], producer)
             producer.commit_transaction(60)
+        began_ms = int(time.time() * 1000)
         if name == "purged":
             says(it.drain(*flags), "may have purged deletions")
         same(it.drain(*flags, *["--skip-deleted"] * (name == "purged")), None)
         same(len(contracts(it)), 3)
+        offsets = json.loads(it.cluster.call("GET", f"/v1/tables/{name}/offsets", "", {})[1])["offsets"]
+        assert max(noted["offset"] for noted in offsets if noted["producer"].endswith(":time")) >= began_ms
 
 
 def points_and_deletions_count_once_while_consumers_are_killed(pipe):
