@@ -139,11 +139,14 @@ impl Fragment {
 
     /// Fails if it computes something that a node of the cluster's version may not know.
     pub(crate) fn require_known_to(&self, version: Version, table: &TableSpec) -> Result<()> {
-        if version >= Version::V12 {
+        if version >= Version::V13 {
             return Ok(());
         }
         let schema = DFSchema::try_from(table.arrow_schema()).map_err(crate::error_of)?;
-        let is_new = |node: &Expr| Ok(crate::scalar::is_since_version_12(node, &schema));
+        let is_new = |node: &Expr| {
+            Ok(crate::scalar::is_since_version_13(node)
+                || version < Version::V12 && crate::scalar::is_since_version_12(node, &schema))
+        };
         match self.expressions().any(|it| it.exists(is_new).unwrap_or(true)) {
             true => Err(Error::new(
                 Code::Unsupported,

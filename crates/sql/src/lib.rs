@@ -144,7 +144,7 @@ pub use statement::Statement;
 pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowFunctions, WindowPass};
 pub use subquery::{aggregates_its_matches, loses_unknowns};
-pub use syntax::sql_of;
+pub use syntax::{Grammar, sql_of};
 pub use system::{Action, Fact, Signal, Subject, System, SystemQuery};
 pub use tallyfold_summary::{Moment, Numeric, Regression, Statistic};
 pub use text::{

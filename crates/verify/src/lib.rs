@@ -28,7 +28,7 @@ use std::{ops::ControlFlow, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use chrono::Utc;
-use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
+use datafusion::sql::sqlparser::{ast, parser::Parser};
 use futures::future::LocalBoxFuture;
 use tallyfold_client::{Client, Credentials, Failure, OnUnreachable, QueryRequest};
 use tallyfold_model::Catalog;
@@ -182,7 +182,8 @@ async fn verify_by(
 /// The query with `now()` written out, so that both machines answer the same query.
 fn with_the_clock_stopped(sql: &str) -> Result<String> {
     let now = Utc::now();
-    let mut statement = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?.parse_statement()?;
+    let mut statement =
+        Parser::new(&tallyfold_sql::Grammar).try_with_sql(sql)?.parse_statement()?;
     let _ = statement.walk_mut(&mut ClockHeadings);
     let mut reads_clock = false;
     let _ = walk_expressions_mut(&mut statement, |expr| {

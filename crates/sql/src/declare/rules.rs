@@ -13,7 +13,7 @@ use arrow::{
 use datafusion::{
     error::Result,
     logical_expr::{lit, utils::conjunction},
-    sql::sqlparser::ast::{Expr, Function, FunctionArg, FunctionArguments, Ident},
+    sql::sqlparser::ast::{Expr, Ident},
 };
 use parking_lot::Mutex;
 use tallyfold_model::{
@@ -221,19 +221,6 @@ pub(super) fn with_column_renamed(value: &str, former: &str, name: &str) -> Resu
 
 /// Calls `visit` for the name of each column that an expression without subqueries reads.
 pub(crate) fn visit_columns(value: &mut Expr, mut visit: impl FnMut(&mut Ident)) {
-    // The parser takes the `days` of `make_interval(days => 1)` for an expression.
-    let _ = walk_expressions_mut(value, |expr| {
-        if let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = expr {
-            for argument in &mut list.args {
-                if let FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, operator } =
-                    argument.clone()
-                {
-                    *argument = FunctionArg::Named { name, arg, operator };
-                }
-            }
-        }
-        ControlFlow::<()>::Continue(())
-    });
     let _ = walk_expressions_mut(value, |expr| {
         match expr {
             Expr::Identifier(column) => visit(column),

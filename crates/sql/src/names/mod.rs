@@ -317,6 +317,7 @@ impl ContextProvider for Names<'_> {
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
         let internal = [syntax::LABEL, syntax::LISTED_ROWS, syntax::MATCH_CONDITION]
             .into_iter()
+            .chain([syntax::WITH_EACH, syntax::WITH_LISTED])
             .chain(crate::typing::GAP_FUNCTIONS)
             .find(|it| *it == name);
         FUNCTIONS.scalars.get(name).cloned().or_else(|| internal.map(scalar::untyped))

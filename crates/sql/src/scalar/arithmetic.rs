@@ -45,7 +45,7 @@ pub(super) const BUILTINS: &[Builtin] = &[
     operator!("%", Op::Modulo),
 ];
 
-/// The product of two decimals, in the type of a third.
+/// The product of two decimals, in the type of a third. It fails rather than round.
 pub(super) const PRODUCT_AS: &[Builtin] = &[Builtin {
     name: "product_as",
     types: |given, _| {
@@ -57,8 +57,21 @@ pub(super) const PRODUCT_AS: &[Builtin] = &[Builtin {
         };
         (scale - left <= *right).then(|| (given.to_vec(), result.clone()))
     },
-    kernel: |call| evaluate(Op::Multiply, call),
+    kernel: exact_products,
 }];
+
+fn exact_products(call: &Call) -> Evaluated {
+    let [left, right, scale] =
+        [0, 1, 2].map(|at| types::digits(call.operand_type(at)).map_or(0, |it| it.1));
+    let limit = power_of_ten(MOST_DIGITS.into()).unwrap_or_default().unsigned_abs();
+    call.zip::<Decimal128Type, Decimal128Type, Decimal128Type>(|a, b| {
+        let product = decimal::exact_product(a, b, left + right - scale);
+        product.filter(|it| it.unsigned_abs() < limit).ok_or_else(|| {
+            let own = type_name(&call.result);
+            overflow(format!("{own}, the type of this product of stored sums; for more places, cast a factor to NUMERIC"))
+        })
+    })
+}
 
 /// Digits after the point that a quotient keeps, and a product too wide for 38 digits.
 pub(crate) const ROUNDED_SCALE: i32 = 20;

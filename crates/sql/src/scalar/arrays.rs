@@ -17,6 +17,7 @@ use arrow::{
 
 use super::{Builtin, Call, Evaluated, takes, time::local::zone_of};
 use crate::{
+    error::bad_value,
     series,
     types::{INTERVAL, TIMESTAMP},
 };
@@ -39,10 +40,7 @@ pub(super) const BUILTINS: &[Builtin] = &[
     Builtin {
         name: "is_among",
         types: |given, _| matches!(given, [List(_), List(_)]).then(|| (given.to_vec(), Boolean)),
-        kernel: |call| {
-            let truths = (0..call.rows).map(|row| is_among(call, row));
-            Ok(Arc::new(BooleanArray::from(truths.collect::<Evaluated<Vec<_>>>()?)))
-        },
+        kernel: |call| with_any(call, Ordering::is_eq),
     },
     // The values of `generate_series` for one row. Typing adds the zone in which days are counted.
     Builtin {
@@ -77,6 +75,20 @@ pub(super) const POSITION: &[Builtin] = &[Builtin {
     },
 }];
 
+/// The other comparisons with `ANY`. The operator follows the operands of `is_among`.
+pub(super) const COMPARISON: &[Builtin] = &[Builtin {
+    name: "compares with any",
+    types: |given, _| matches!(given, [List(_), List(_), Utf8]).then(|| (given.to_vec(), Boolean)),
+    kernel: |call| match call.setting(2)? {
+        "!=" => with_any(call, Ordering::is_ne),
+        "<" => with_any(call, Ordering::is_lt),
+        "<=" => with_any(call, Ordering::is_le),
+        ">" => with_any(call, Ordering::is_gt),
+        ">=" => with_any(call, Ordering::is_ge),
+        other => Err(bad_value(format!("\"{other}\" is no comparison"))),
+    },
+}];
+
 /// Where the one item that is sought is first listed. NULL is found like any value.
 fn find(sought: &ArrayRef, listed: &ArrayRef) -> Evaluated<Option<usize>> {
     let order = make_comparator(sought, listed, SortOptions::default())?;
@@ -105,15 +117,19 @@ fn arrays_of(call: &Call, parts: impl Fn(usize) -> Evaluated<Option<Vec<ArrayRef
     )?))
 }
 
-fn is_among(call: &Call, row: usize) -> Evaluated<Option<bool>> {
-    let (Some(sought), Some(listed)) = (items(call, 0, row), items(call, 1, row)) else {
-        return Ok(None);
+fn with_any(call: &Call, holds: fn(Ordering) -> bool) -> Evaluated {
+    let truth = |row| {
+        let (Some(sought), Some(listed)) = (items(call, 0, row), items(call, 1, row)) else {
+            return Ok(None);
+        };
+        if listed.is_empty() || sought.logical_null_count() == sought.len() {
+            return Ok(listed.is_empty().then_some(false));
+        }
+        let order = make_comparator(&sought, &listed, SortOptions::default())?;
+        let is_found = (0..listed.len()).any(|at| listed.is_valid(at) && holds(order(0, at)));
+        Ok((is_found || listed.logical_null_count() == 0).then_some(is_found))
     };
-    if listed.is_empty() || sought.logical_null_count() == sought.len() {
-        return Ok(listed.is_empty().then_some(false));
-    }
-    let is_found = find(&sought, &listed)?.is_some();
-    Ok((is_found || listed.logical_null_count() == 0).then_some(is_found))
+    Ok(Arc::new((0..call.rows).map(truth).collect::<Evaluated<BooleanArray>>()?))
 }
 
 fn series_of(call: &Call, row: usize) -> Evaluated<Vec<i64>> {

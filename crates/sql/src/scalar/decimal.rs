@@ -36,6 +36,16 @@ pub(super) fn product(left: i128, right: i128, dropped_digits: i32) -> Option<i1
     }
 }
 
+/// The same, if the dropped digits are all zeros.
+pub(super) fn exact_product(left: i128, right: i128, dropped_digits: i32) -> Option<i128> {
+    if let Some((product, unit)) = left.checked_mul(right).zip(power_of_ten(dropped_digits)) {
+        return (product % unit == 0).then(|| product / unit);
+    }
+    let (product, unit) = (wide(left, 0)?.checked_mul(wide(right, 0)?)?, wide(1, dropped_digits)?);
+    let quotient = product.checked_div(unit)?;
+    quotient.to_i128().filter(|_| quotient.wrapping_mul(unit) == product)
+}
+
 /// `dividend` × 10^`shift` ÷ `divisor`, rounded. The divisor is not zero.
 pub(super) fn quotient(dividend: i128, shift: i32, divisor: i128) -> Option<i128> {
     match rescale(dividend, shift) {

@@ -114,6 +114,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         time::periods::BUILTINS,
         arrays::POSITION,
         arithmetic::PRODUCT_AS,
+        arrays::COMPARISON,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()
@@ -148,6 +149,11 @@ pub(crate) fn is_since_version_12(node: &Expr, schema: &DFSchema) -> bool {
         "cast" => has(TIME) && has(INTERVAL),
         _ => false,
     }
+}
+
+/// Whether it calls a builtin that version 12 lacks.
+pub(crate) fn is_since_version_13(node: &Expr) -> bool {
+    matches!(node, Expr::ScalarFunction(call) if call.name() == "compares with any")
 }
 
 /// A call of the builtin with this name.

@@ -12,7 +12,7 @@ use datafusion::{
 use super::ANY_ARGUMENTS;
 use crate::{
     error::bad_sql,
-    syntax::{LABEL, LISTED_ROWS, MATCH_CONDITION},
+    syntax::{LABEL, LISTED_ROWS, MATCH_CONDITION, WITH_EACH, WITH_LISTED},
     types::{TIMESTAMP, common},
     typing::GAPFILL,
 };
@@ -36,7 +36,7 @@ impl ScalarUDFImpl for Untyped {
 
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {
         match self.0 {
-            MATCH_CONDITION => return Ok(DataType::Boolean),
+            MATCH_CONDITION | WITH_EACH | WITH_LISTED => return Ok(DataType::Boolean),
             GAPFILL => return Ok(TIMESTAMP),
             _ => {}
         }

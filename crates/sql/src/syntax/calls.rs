@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        self, BinaryOperator, CaseWhen, Expr, Function, FunctionArg, FunctionArgExpr,
-        FunctionArguments, TableFactor, Value, helpers::attached_token::AttachedToken,
+        self, CaseWhen, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+        TableFactor, Value, helpers::attached_token::AttachedToken,
     },
 };
 
@@ -94,14 +94,6 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
     })
 }
 
-/// `value = ANY(array)`, or `value <> ALL(array)` if negated, for an array that is not written out.
-pub(super) fn among_items(value: Expr, array: Expr, negated: bool) -> Expr {
-    let sought = self::array(vec![value]);
-    let left = call("is_among", vec![sought, array]).into();
-    let right = Expr::value(Value::Boolean(negated)).into();
-    Expr::Nested(Expr::BinaryOp { left, op: BinaryOperator::NotEq, right }.into())
-}
-
 /// Leaves out the word `LATERAL` before an `unnest`, which may read the tables before it anyhow.
 pub(super) fn spell_out_unnest(from: &mut TableFactor) {
     if let TableFactor::Function { name, args, alias, with_ordinality, .. } = from
@@ -162,8 +154,7 @@ fn in_places(function: &str, given: &[FunctionArg], names: &[&str]) -> Result<Ve
     for (at, argument) in given.iter().enumerate() {
         let (place, value) = match argument {
             FunctionArg::Unnamed(value) => (Some(at), value),
-            FunctionArg::Named { name, arg, .. }
-            | FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, .. } => {
+            FunctionArg::Named { name, arg, .. } => {
                 (names.iter().position(|it| *it == name_of(name)), arg)
             }
             FunctionArg::ExprNamed { arg, .. } => (None, arg),

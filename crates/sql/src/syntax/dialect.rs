@@ -16,7 +16,7 @@ use super::{
     flow,
     lookalikes::Lookalikes,
     name_of,
-    numerals::shorten_operands,
+    numerals::{keep_tiny, shorten_operands},
     scope::{Scope, Tables},
 };
 use crate::walk::WalkMut;
@@ -108,8 +108,9 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         self.inner_depth += 1;
+        keep_tiny(expr);
         shorten_operands(expr);
-        flow(super::quantifiers::write_out(expr))
+        flow(super::quantifiers::prepare(expr))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {

@@ -15,7 +15,7 @@ use super::{
     name_of,
     numerals::numeral,
     parts_of,
-    quantifiers::{MAKE_ARRAY, among, element},
+    quantifiers::{MAKE_ARRAY, element, marked},
 };
 use crate::error::{bad_sql, carry, unsupported};
 
@@ -72,15 +72,8 @@ pub(super) fn respell(expr: Expr) -> Result<Expr> {
                 (substring_from.map(count), substring_for.map(count));
             Expr::Substring { expr, substring_from, substring_for, special, shorthand }
         }
-        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
-            among(left, *right, false)?
-        }
-        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => {
-            among(left, *right, true)?
-        }
-        Expr::AnyOp { .. } | Expr::AllOp { .. } => {
-            return Err(unsupported("this operator needs ARRAY[...] after ANY or ALL"));
-        }
+        Expr::AnyOp { left, compare_op, right, .. } => marked(*left, &compare_op, true, *right),
+        Expr::AllOp { left, compare_op, right } => marked(*left, &compare_op, false, *right),
         Expr::CompoundFieldAccess { access_chain, .. }
             if access_chain.windows(2).any(|pair| pair.iter().all(is_position)) =>
         {

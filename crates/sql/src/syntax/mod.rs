@@ -11,6 +11,7 @@ mod columns;
 mod dialect;
 mod expressions;
 mod functions;
+mod grammar;
 mod grouping_sets;
 mod hiding;
 mod intervals;
@@ -21,6 +22,7 @@ mod laterals;
 mod limits;
 mod lookalikes;
 mod numerals;
+mod only;
 mod outer_using;
 mod precedence;
 mod print;
@@ -55,12 +57,14 @@ use datafusion::{
 };
 pub(crate) use dialect::spell_out;
 pub(crate) use expressions::{call, number};
+pub use grammar::Grammar;
 pub(crate) use intervals::check_units;
 pub(crate) use joins::constraint;
 pub(crate) use labels::{LABEL, PLUS_SIGN};
 pub(crate) use limits::{check_text, check_tree};
 pub(crate) use outer_using::joined_columns;
 pub use print::sql_of;
+pub(crate) use quantifiers::{WITH_EACH, WITH_LISTED};
 pub(crate) use rows::{LISTED_ROWS, fields};
 pub(crate) use schemas::{object_name, qualify, tell_namesakes_apart};
 pub(crate) use scope::{Tables, output_name, starred_names};
@@ -90,11 +94,13 @@ fn parsed<T: Walk + WalkMut>(sql: &str, read: impl FnOnce(&mut Parser) -> Result
     let tokens = tokens::with_idle_merge_actions(tokens::without_idle_words(tokens));
     let tokens = tokens::with_valued_option(tokens::with_ended_columns(tokens));
     let tokens = grouping_sets::write_out(shorthands::write_out(tokens))?;
-    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
+    let mut parser = Parser::new(&Grammar).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;
     precedence::mend(&mut tree);
-    print::check(&parser.into_tokens(), &tree).map(|()| tree)
+    let tokens = parser.into_tokens();
+    only::mend(&tokens, &mut tree);
+    print::check(&tokens, &tree).map(|()| tree)
 }
 
 /// Refuses the constants that the parser would misread: PostgreSQL joins two texts that only a
@@ -222,8 +228,7 @@ fn check_keywords_kept(sql: &str, understood: &str) -> Result<()> {
 
 /// The table that `sql` names, if it begins with `UNDROP`, a word that the parser does not know.
 pub(crate) fn parse_undrop(sql: &str) -> Option<Result<(ast::ObjectType, ast::ObjectName)>> {
-    let mut parser =
-        Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokenize(sql).ok()?);
+    let mut parser = Parser::new(&Grammar).with_tokens_with_locations(tokenize(sql).ok()?);
     parser.next_token().to_string().eq_ignore_ascii_case("undrop").then_some(())?;
     let mut read = || {
         let kind = match parser.parse_keywords(&[Keyword::MATERIALIZED, Keyword::VIEW]) {

@@ -11,19 +11,48 @@ use crate::types::MOST_DIGITS;
 /// with a point or an exponent is a decimal even if it is whole, so that `n / 1e6` has a fraction.
 pub(super) fn numeral(text: &str) -> Expr {
     let text = text.replace('_', "");
-    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((&text, "0"));
+    exact(&text).unwrap_or_else(|| {
+        cast(Expr::value(Value::SingleQuotedString(text)), ast::DataType::Float8)
+    })
+}
+
+fn exact(text: &str) -> Option<Expr> {
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let (digits, most) = (format!("{whole}{fraction}"), i64::from(MOST_DIGITS));
     let count = digits.trim_start_matches('0').len() as i64;
     let shift = exponent.parse::<i32>().map(|exponent| i64::from(exponent) - fraction.len() as i64);
-    match shift {
-        Ok(0) if count <= most && digits == text => number(&text),
+    Some(match shift {
+        Ok(0) if count <= most && digits == text => number(text),
         Ok(shift @ 0..) if count + shift <= most => {
             call("numeric", vec![number(&(digits + &"0".repeat(shift as usize)))])
         }
-        Ok(shift @ ..0) if count.max(-shift) <= most => number(&text),
-        _ if let Some(shorter) = crate::scalar::shortened_decimal(&text) => numeral(&shorter),
-        _ => cast(Expr::value(Value::SingleQuotedString(text)), ast::DataType::Float8),
+        Ok(shift @ ..0) if count.max(-shift) <= most => number(text),
+        _ => exact(&crate::scalar::shortened_decimal(text)?)?,
+    })
+}
+
+/// Takes a cast to plain `NUMERIC` off a number that is too small for a decimal, and that it would make 0.
+/// A parameter brings such a cast.
+pub(super) fn keep_tiny(expr: &mut Expr) {
+    if let Expr::Cast { expr: value, data_type, .. } = expr
+        && is_any_numeric(data_type)
+        && is_tiny(value)
+    {
+        *expr = Expr::Nested(value.clone());
+    }
+}
+
+#[recursive::recursive]
+fn is_tiny(value: &Expr) -> bool {
+    match value {
+        Expr::Nested(expr) | Expr::UnaryOp { expr, .. } => is_tiny(expr),
+        Expr::Cast { expr, data_type, .. } => is_any_numeric(data_type) && is_tiny(expr),
+        Expr::Value(ast::ValueWithSpan { value: Value::Number(text, _), .. }) => {
+            let text = text.replace('_', "");
+            text.parse().is_ok_and(|size: f64| size < 1.0) && exact(&text).is_none()
+        }
+        _ => false,
     }
 }
 

@@ -1,4 +1,4 @@
-//! Spells comparisons with `ANY` and `ALL` as conditions that DataFusion gets right.
+//! Marks comparisons with `ANY` and `ALL` for typing, which writes them out once their items have a type.
 
 use arrow::datatypes::DataType;
 use datafusion::{
@@ -6,60 +6,47 @@ use datafusion::{
     sql::sqlparser::ast::{self, ArrayElemTypeDef::SquareBracket, BinaryOperator, Expr, Value},
 };
 
-use super::{
-    calls::arguments_of, casts::written_cast, is_any_numeric, parse_expr, parts_of, sql_of,
-};
+use super::{call, calls::arguments_of, casts::written_cast, is_any_numeric, parts_of};
 use crate::{error::carry, types};
 
 /// The function that an `ARRAY[…]` of columns is respelt as.
 pub(super) const MAKE_ARRAY: &str = "make_array";
+/// The function that stands for a comparison with the items of an `ARRAY[…]`. It takes the operator, whether
+/// one item is enough, the value, and then the items.
+pub(crate) const WITH_LISTED: &str = "with listed items";
+/// The same with any other array in the place of the items. A subquery and its value come as one `IN`.
+pub(crate) const WITH_EACH: &str = "with each item";
 
-/// Writes a comparison with each item of a list or a subquery as plain comparisons, before its operands
-/// are respelt. `= ANY` and `<> ALL` are left for [`among`].
-pub(super) fn write_out(expr: &mut Expr) -> Result<()> {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+/// Shows the operator and the items of such a comparison, before its operands are respelt.
+pub(super) fn prepare(expr: &mut Expr) -> Result<()> {
     patterns_as_operator(expr);
-    let is_any = matches!(expr, Expr::AnyOp { .. });
-    let (Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right }) =
-        expr
-    else {
-        return Ok(());
-    };
-    list_elements(right)?;
-    let of_among = if is_any { Eq } else { NotEq };
-    if *compare_op == of_among {
-        return Ok(());
+    match expr {
+        Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => list_elements(right),
+        _ => Ok(()),
     }
-    let items = match &**right {
-        Expr::Array(items) => Some(items.elem.clone()),
-        Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
-            Some(crate::text::elements(text).map_err(carry)?.into_iter().map(element).collect())
+}
+
+/// What stands for `value op ANY (items)`, or else for `ALL`, until the plan is typed.
+pub(super) fn marked(value: Expr, op: &BinaryOperator, is_any: bool, items: Expr) -> Expr {
+    let (name, operands) = match items {
+        Expr::Subquery(subquery) => {
+            let is_in = *op == if is_any { BinaryOperator::Eq } else { BinaryOperator::NotEq };
+            let among =
+                Expr::InSubquery { expr: value.into(), subquery, negated: is_in && !is_any };
+            if is_in {
+                return among;
+            }
+            (WITH_EACH, vec![among])
         }
-        _ => None,
-    };
-    // With no items the operator does not matter, and `among` keeps the value in its query.
-    if items.as_ref().is_some_and(Vec::is_empty) {
-        *compare_op = of_among;
-        return Ok(());
-    }
-    let compare = |other| joined(Expr::clone(left), compare_op.clone(), other);
-    *expr = match (&*compare_op, &**right) {
-        _ if let Some(items) = items => combined(items.into_iter().map(compare).collect(), is_any),
-        // The extreme decides, unless a NULL leaves the outcome open or there are no rows.
-        (op @ (Gt | GtEq | Lt | LtEq), Expr::Subquery(rows)) => {
-            let of_rows = |value: &str| {
-                parse_expr(&format!("(SELECT {value} FROM ({}) AS listed (item))", sql_of(&**rows)))
-            };
-            let extreme = if matches!(op, Gt | GtEq) == is_any { "min(item)" } else { "max(item)" };
-            let unless_null = format!("CASE WHEN count(item) = count(*) THEN {} END", !is_any);
-            let decided =
-                combined(vec![compare(of_rows(extreme)?), of_rows(&unless_null)?], is_any);
-            let by_count = of_rows(if is_any { "count(*) > 0" } else { "count(*) = 0" })?;
-            combined(vec![decided, by_count], !is_any)
+        Expr::Array(array) => (WITH_LISTED, [value].into_iter().chain(array.elem).collect()),
+        Expr::Function(array) if parts_of(&array.name) == [MAKE_ARRAY] => {
+            let items = arguments_of(&array).into_iter().cloned();
+            (WITH_LISTED, [value].into_iter().chain(items).collect())
         }
-        _ => return Ok(()),
+        array => (WITH_EACH, vec![value, array]),
     };
-    Ok(())
+    let how = [Value::SingleQuotedString(op.to_string()), Value::Boolean(is_any)].map(Expr::value);
+    call(name, how.into_iter().chain(operands).collect())
 }
 
 /// Writes `LIKE ANY (…)` as `~~ ANY (…)`. The parser takes the `ALL` of `LIKE ALL` for a function.
@@ -83,51 +70,6 @@ fn patterns_as_operator(expr: &mut Expr) {
         && parts_of(&call.name) == ["all"]
     {
         *expr = Expr::AllOp { left: text.clone(), compare_op, right: patterns.clone().into() };
-    }
-}
-
-/// The `OR` or else the `AND` of some conditions, as a shallow tree. It is always in brackets, since the
-/// walk has passed its place and would not look at a lone condition there again.
-fn combined(mut conditions: Vec<Expr>, is_any: bool) -> Expr {
-    if conditions.len() < 2 {
-        return Expr::Nested(
-            conditions.pop().unwrap_or(Expr::value(Value::Boolean(!is_any))).into(),
-        );
-    }
-    let later = conditions.split_off(conditions.len() / 2);
-    let op = if is_any { BinaryOperator::Or } else { BinaryOperator::And };
-    joined(combined(conditions, is_any), op, combined(later, is_any))
-}
-
-fn joined(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
-    Expr::Nested(Expr::BinaryOp { left: left.into(), op, right: right.into() }.into())
-}
-
-/// `= ANY`, or `<> ALL` if negated.
-pub(super) fn among(expr: Box<Expr>, values: Expr, negated: bool) -> Result<Expr> {
-    let in_list = |expr: Box<Expr>, list: Vec<Expr>| match list.is_empty() {
-        // The value stays, since it may be the aggregate that makes its query give one row.
-        true => Expr::BinaryOp {
-            left: Expr::value(Value::Boolean(negated)).into(),
-            op: if negated { BinaryOperator::Or } else { BinaryOperator::And },
-            right: Expr::IsNull(expr).into(),
-        },
-        false => Expr::InList { expr, list, negated },
-    };
-    match values {
-        Expr::Array(array) => Ok(in_list(expr, array.elem)),
-        Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(array), .. }) => {
-            let elements = crate::text::elements(&array).map_err(carry)?;
-            Ok(in_list(expr, elements.into_iter().map(element).collect()))
-        }
-        Expr::Function(call) if parts_of(&call.name) == [MAKE_ARRAY] => {
-            Ok(in_list(expr, arguments_of(&call).into_iter().cloned().collect()))
-        }
-        null @ Expr::Value(ast::ValueWithSpan { value: Value::Null, .. }) => {
-            Ok(in_list(expr, vec![null]))
-        }
-        Expr::Subquery(subquery) => Ok(Expr::InSubquery { expr, subquery, negated }),
-        array => Ok(super::calls::among_items(*expr, array, negated)),
     }
 }
 

@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType::{self, List};
 use datafusion::{
     error::Result,
-    logical_expr::{Expr, lit},
+    logical_expr::{Expr, Operator, lit},
 };
 
 use super::{Typer, expr::is_quoted, fold, relabel};
@@ -35,10 +35,16 @@ impl Typer<'_> {
         relabel(self.of_bits("array_cat", arrays)?, &own)
     }
 
-    /// A search for the one item of the first array among those of the second.
-    pub(super) fn search(&self, name: &str, arrays: Vec<Expr>) -> Result<Expr> {
+    /// A search for the one item of the first array among those of the second, perhaps by another operator than `=`.
+    pub(super) fn search(
+        &self,
+        name: &str,
+        arrays: Vec<Expr>,
+        op: Option<Operator>,
+    ) -> Result<Expr> {
         let arrays = self.unified(arrays)?.into_iter().map(|array| self.comparable(array));
-        self.of_bits(name, arrays.collect::<Result<_>>()?)
+        let op = op.map(|op| Ok(lit(op.to_string())));
+        self.of_bits(name, arrays.chain(op).collect::<Result<_>>()?)
     }
 
     /// The values of a `generate_series` whose arguments may differ from row to row.

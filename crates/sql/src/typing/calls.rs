@@ -34,6 +34,37 @@ fn compared_as(own: &DataType, other: &DataType) -> DataType {
     }
 }
 
+/// The values that a typed `coalesce` chooses from, or else just this value. A `coalesce` or a `nullif` repeats its
+/// operand, so one around another goes on with the same `CASE`. Otherwise each level would double its size.
+fn coalesced(value: Expr) -> Vec<Expr> {
+    match value {
+        Expr::Case(Case { expr: None, when_then_expr: branches, else_expr: Some(last) })
+            if branches.iter().all(|(when, then)| **when == fold(then.clone().is_not_null())) =>
+        {
+            branches.into_iter().map(|(_, then)| *then).chain([*last]).collect()
+        }
+        other => vec![other],
+    }
+}
+
+/// A branch of a `CASE`.
+type Branch = (Box<Expr>, Box<Expr>);
+
+/// The branches in which a typed `nullif` gives NULL, and its value otherwise. Any other value has no such branches.
+fn nulled(value: Expr) -> (Vec<Branch>, Box<Expr>) {
+    match value {
+        Expr::Case(Case { expr: None, when_then_expr: branches, else_expr: Some(last) })
+            if last.as_literal().is_none()
+                && branches
+                    .iter()
+                    .all(|(_, then)| then.as_literal().is_some_and(ScalarValue::is_null)) =>
+        {
+            (branches, last)
+        }
+        other => (Vec::new(), other.into()),
+    }
+}
+
 impl Typer<'_> {
     /// A numeric is rounded while it still has all its digits.
     fn number_to_char(&self, mut args: Vec<Expr>, own: &DataType) -> Result<Expr> {
@@ -47,6 +78,22 @@ impl Typer<'_> {
                 self.convert(args[0].clone(), &DataType::Decimal128(MOST_DIGITS, places as i8))?;
         }
         self.call(scalar::call("number_to_char", args))
+    }
+
+    /// The operands of `OVERLAPS` with an end for each length. A start first takes the type that all the times share,
+    /// since that decides on which clock its length is added. `wanted` is that type, whatever its kind.
+    fn periods_with_ends(
+        &self,
+        mut args: Vec<Expr>,
+        given: &[DataType],
+        wanted: &DataType,
+    ) -> Result<Vec<Expr>> {
+        let shared = if time::are_wall_clock(given) { &wall_clock() } else { wanted };
+        for end in [1, 3].into_iter().filter(|&end| given[end] == INTERVAL) {
+            args[end - 1] = self.convert(args[end - 1].clone(), shared)?;
+            args[end] = fold(self.call(scalar::call("+", args[end - 1..=end].to_vec()))?);
+        }
+        Ok(args)
     }
 
     pub(super) fn call(&self, call: Expr) -> Result<Expr> {
@@ -80,10 +127,9 @@ impl Typer<'_> {
             ("||" | "array_cat", _) if given.iter().any(|own| matches!(own, DataType::List(_))) => {
                 return self.joined_arrays(args);
             }
-            ("is_among" | "position_among", _) => return self.search(name, args),
-            ("overlaps", _) if let Some(at) = given.iter().position(|own| *own == INTERVAL) => {
-                args[at] = self.call(scalar::call("+", args[at - 1..=at].to_vec()))?;
-                return self.call(func.call(args));
+            ("is_among" | "position_among", _) => return self.search(name, args, None),
+            ("overlaps", _) if given.contains(&INTERVAL) => {
+                return self.call(func.call(self.periods_with_ends(args, &given, &wanted[0])?));
             }
             ("series_array", _) => return self.series_array(args, &given),
             ("make_timestamptz", fields) if fields.len() == 6 => {
@@ -96,11 +142,15 @@ impl Typer<'_> {
             }
             ("date", _) => return self.convert(args.swap_remove(0), &DataType::Date32),
             ("numeric", [text]) if let Some(decimal) = quoted_decimal(text) => return Ok(decimal),
-            ("coalesce", [firsts @ .., last]) if !firsts.is_empty() => {
-                let branch =
-                    |value: &Expr| (fold(value.clone().is_not_null()).into(), value.clone().into());
-                let otherwise = Some(last.clone().into());
-                return self.case(Case::new(None, firsts.iter().map(branch).collect(), otherwise));
+            ("coalesce", [_, _, ..]) => {
+                let mut values = Vec::from_iter(args.into_iter().flat_map(coalesced));
+                let otherwise = values.pop().map(Box::new);
+                let branch = |value: Expr| (fold(value.clone().is_not_null()).into(), value.into());
+                return self.case(Case::new(
+                    None,
+                    values.into_iter().map(branch).collect(),
+                    otherwise,
+                ));
             }
             ("coalesce", [only]) => return Ok(only.clone()),
             ("nullif", [value, other]) => {
@@ -109,8 +159,13 @@ impl Typer<'_> {
                     true => self.shared_type(&args)?,
                     false => compared_as(&given[0], &given[1]),
                 };
-                let value = Some(Box::new(self.convert(value.clone(), &promoted)?));
-                return self.case(Case::new(value.clone(), vec![branch], value));
+                let (earlier, value) = nulled(self.convert(value.clone(), &promoted)?);
+                let mut case =
+                    self.case(Case::new(Some(value.clone()), vec![branch], Some(value)))?;
+                if let Expr::Case(case) = &mut case {
+                    case.when_then_expr.splice(..0, earlier);
+                }
+                return Ok(case);
             }
             ("greatest" | "least", _) if given.iter().any(holds_interval) => {
                 let by_length =

@@ -84,13 +84,18 @@ pub(super) fn with_only_literals(among: InList) -> Expr {
     if negated { !any } else { any }
 }
 
-/// The `OR` of at least one test. It is a balanced tree, since a long list would make too deep a chain.
-pub(super) fn any_of(mut tests: Vec<Expr>) -> Expr {
+/// The `OR` of at least one test.
+pub(super) fn any_of(tests: Vec<Expr>) -> Expr {
+    joined(tests, Operator::Or)
+}
+
+/// The same for `AND` too. It is a balanced tree, since a long list would make too deep a chain.
+pub(super) fn joined(mut tests: Vec<Expr>, op: Operator) -> Expr {
     if tests.len() == 1 {
         return tests.remove(0);
     }
     let later = tests.split_off(tests.len() / 2);
-    guarded_logic(any_of(tests), Operator::Or, any_of(later))
+    fold(guarded_logic(joined(tests, op), op, joined(later, op)))
 }
 
 impl Typer<'_> {

@@ -1,15 +1,15 @@
-//! Refuses the idiom `ts AT TIME ZONE 'UTC' AT TIME ZONE z` for a column.
+//! Refuses the idiom `ts AT TIME ZONE a AT TIME ZONE b` for a column.
 //!
-//! In PostgreSQL it gives the local time of a `TIMESTAMP`, and moves a `TIMESTAMPTZ` the other way. A column
+//! In PostgreSQL it takes a `TIMESTAMP` from the one zone to the other, and moves a `TIMESTAMPTZ` the other way. A column
 //! here holds instants and does not keep how it was declared, so either answer could be hours off.
 
 use datafusion::{
     common::{
         ScalarValue,
-        tree_node::{TreeNode, TreeNodeRecursion},
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{Expr, LogicalPlan, expr::ScalarFunction},
+    logical_expr::{Expr, LogicalPlan, expr::ScalarFunction, ident, lit},
 };
 use tallyfold_model::time::{DAY, Zone};
 
@@ -29,11 +29,11 @@ pub(crate) fn check_conversions(plan: &LogicalPlan) -> Result<()> {
         }
         step.apply_expressions(|value| {
             value.apply(|node| match conversion(node) {
-                Some((zone, time)) if !is_utc(zone) && stems_from(time, &step.inputs(), Root::of(plan), is_in_utc) => {
+                Some((zone, time)) if is_in_other_zone(time, zone, &step.inputs(), Root::of(plan)) => {
                     Err(unsupported(
-                        "a column holds instants, also if it is a TIMESTAMP, so \"AT TIME ZONE\" 'UTC' and then \
-                         another zone would convert it the wrong way; leave out the first for its local time, \
-                         or cast the column to TIMESTAMPTZ to move it",
+                        "a column holds instants, also if it is a TIMESTAMP, so \"AT TIME ZONE\" with one zone and then \
+                         another would convert it the wrong way for one of the two types; convert it once for its local time, or first cast it \
+                         to TIMESTAMP or TIMESTAMPTZ",
                     ))
                 }
                 _ => Ok(TreeNodeRecursion::Continue),
@@ -53,32 +53,58 @@ fn conversion(value: &Expr) -> Option<(&Expr, &Expr)> {
     }
 }
 
-fn is_utc(zone: &Expr) -> bool {
-    let winter_and_summer = [20_000 * DAY + 90 * DAY, 20_000 * DAY + 270 * DAY];
-    match zone {
-        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(east)), _) => east.nanoseconds == 0,
-        Expr::Literal(name, _) => {
-            name.try_as_str().flatten().and_then(Zone::named).is_some_and(|zone| {
-                winter_and_summer.into_iter().all(|time| zone.wall_clock_at(time) == Some(time))
-            })
+/// Whether the time may stem from a column that has been converted to another zone than this one.
+fn is_in_other_zone(time: &Expr, zone: &Expr, inputs: &[&LogicalPlan], root: Root) -> bool {
+    stems_from(time, inputs, root, &|origin, root| {
+        let Origin::Computed(value, input) = origin else { return false };
+        conversion(value).is_some_and(|(first, time)| {
+            stems_from(time, input.as_slice(), root, &is_column_of_times)
+                && plain_zone(first, input.as_slice()) != plain_zone(zone, inputs)
+        })
+    })
+}
+
+/// A zone in a form that is equal for its usual spellings, and for a column under any of its aliases.
+#[recursive::recursive]
+fn plain_zone(zone: &Expr, inputs: &[&LogicalPlan]) -> Expr {
+    let origins_of = |column| {
+        inputs.iter().find_map(|step| origins(step, step.schema().maybe_index_of_column(column)?))
+    };
+    match (zone, call_in(zone)) {
+        (Expr::Literal(constant, _), _) if is_utc(constant) => lit("utc"),
+        (Expr::Literal(ScalarValue::Utf8(Some(name)), _), _) => lit(name.to_lowercase()),
+        (Expr::Alias(alias), _) => plain_zone(&alias.expr, inputs),
+        (Expr::Column(column) | Expr::OuterReferenceColumn(_, column), _) => {
+            match origins_of(column).as_deref() {
+                Some([Origin::Computed(value, input)]) => plain_zone(value, input.as_slice()),
+                Some([Origin::Scanned(scan, at)]) => ident(scan.projected_schema.field(*at).name()),
+                _ => ident(&column.name),
+            }
         }
-        _ => matches!(call_in(zone), Some(("cast" | LABEL, [inner, ..])) if is_utc(inner)),
+        (_, Some(("cast" | LABEL, [inner, ..]))) => plain_zone(inner, inputs),
+        _ => {
+            let plain =
+                zone.clone().map_children(|part| Ok(Transformed::yes(plain_zone(&part, inputs))));
+            plain.map_or_else(|_| zone.clone(), |it| it.data)
+        }
     }
 }
 
-/// Whether it is a column `AT TIME ZONE 'UTC'`.
-fn is_in_utc(origin: &Origin, root: Root) -> bool {
-    let Origin::Computed(value, input) = origin else { return false };
-    conversion(value).is_some_and(|(zone, time)| {
-        is_utc(zone) && stems_from(time, input.as_slice(), root, is_column_of_times)
-    })
+fn is_utc(zone: &ScalarValue) -> bool {
+    let winter_and_summer = [20_000 * DAY + 90 * DAY, 20_000 * DAY + 270 * DAY];
+    match zone {
+        ScalarValue::IntervalMonthDayNano(Some(east)) => east.nanoseconds == 0,
+        name => name.try_as_str().flatten().and_then(Zone::named).is_some_and(|zone| {
+            winter_and_summer.into_iter().all(|time| zone.wall_clock_at(time) == Some(time))
+        }),
+    }
 }
 
 fn is_column_of_times(origin: &Origin, _: Root) -> bool {
     matches!(origin, Origin::Scanned(scan, at) if *scan.projected_schema.field(*at).data_type() == TIMESTAMP)
 }
 
-type Test = fn(&Origin, Root) -> bool;
+type Test<'a> = &'a dyn Fn(&Origin, Root) -> bool;
 
 /// Whether a time over the rows of some steps may have its kind from an origin that passes a test.
 #[recursive::recursive]

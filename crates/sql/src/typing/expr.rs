@@ -29,7 +29,7 @@ use crate::{
     error::{bad_sql, carry, unsupported},
     parameters, scalar,
     size::{constant_bytes, total_bytes},
-    syntax::{LABEL, LISTED_ROWS, MATCH_CONDITION},
+    syntax::{LABEL, LISTED_ROWS, MATCH_CONDITION, WITH_EACH, WITH_LISTED},
     template::condition_name,
     types::{MOST_DIGITS, canonical, common, holds, is_numeric, type_name},
 };
@@ -331,6 +331,9 @@ impl<'a> Typer<'a> {
             Expr::Alias(alias) => Ok(*alias.expr),
             Expr::ScalarFunction(mut call) if call.name() == LABEL => Ok(call.args.swap_remove(0)),
             Expr::ScalarFunction(ref call) if call.name() == MATCH_CONDITION => Ok(expr),
+            Expr::ScalarFunction(call) if [WITH_EACH, WITH_LISTED].contains(&call.name()) => {
+                self.quantified(call)
+            }
             Expr::Cast(cast) => self.convert(*cast.expr, cast.field.data_type()),
             Expr::Negative(value) => self.call(scalar::call("*", vec![*value, lit(-1)])),
             Expr::Not(value) => Ok(!self.condition(*value)?),

@@ -1,7 +1,8 @@
 //! Long `IN` lists of constants, which become one [test by hash](crate::listed).
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
+use arrow::datatypes::DataType;
 use datafusion::{
     common::{ScalarValue, internal_err},
     error::Result,
@@ -14,8 +15,16 @@ use crate::{
     RowSet,
     error::carry,
     listed::{Listed, Nulls},
-    types::is_numeric,
+    types::{digits, is_numeric},
 };
+
+/// One field of a list of rows.
+struct ListedField {
+    /// The value, in each form in which it is compared.
+    forms: Vec<Expr>,
+    /// The distinct constants, each after the position of the form that it is compared with.
+    constants: Vec<(usize, Expr)>,
+}
 
 impl Typer<'_> {
     /// Types the arguments of [`crate::syntax::LISTED_ROWS`]: for each field an `IN` list of its distinct
@@ -24,19 +33,50 @@ impl Typer<'_> {
         let Some(Expr::Literal(ScalarValue::Utf8(Some(codes)), _)) = arguments.pop() else {
             return internal_err!("a list of rows lacks its positions");
         };
-        let (mut values, mut constants) = (Vec::new(), Vec::new());
+        let mut fields = Vec::new();
         for argument in arguments {
             let Expr::InList(field) = argument else { return internal_err!("a field has no list") };
-            let typed = [*field.expr].into_iter().chain(field.list).map(|it| self.typed(it));
-            let mut comparable = self.comparable_list(typed.collect::<Result<_>>()?)?;
-            values.push(comparable.remove(0));
-            constants.push(comparable);
+            let constants = field.list.into_iter().map(|it| self.typed(it));
+            fields.push(
+                self.listed_field(self.typed(*field.expr)?, constants.collect::<Result<_>>()?)?,
+            );
         }
         let codes = Vec::from_iter(codes.split(' ').filter_map(|it| it.parse::<usize>().ok()));
-        let rows = codes.chunks(values.len()).map(|row| {
-            Vec::from_iter(row.iter().zip(&constants).map(|(&code, distinct)| &distinct[code]))
+        let mut sets = BTreeMap::<Vec<usize>, Vec<Vec<&Expr>>>::new();
+        for row in codes.chunks(fields.len()) {
+            let items = row.iter().zip(&fields).map(|(&code, field)| &field.constants[code]);
+            let (forms, row) = items.map(|(form, constant)| (*form, constant)).unzip();
+            sets.entry(forms).or_default().push(row);
+        }
+        let tests = sets.into_iter().map(|(forms, rows)| {
+            let values = forms.iter().zip(&fields).map(|(&form, field)| field.forms[form].clone());
+            self.among_rows(values.collect(), rows.into_iter())
         });
-        self.among_rows(values, rows)
+        Ok(any_of(tests.collect::<Result<_>>()?))
+    }
+
+    /// PostgreSQL compares each row by its own types, so only constants that are compared alike share one.
+    fn listed_field(&self, value: Expr, constants: Vec<Expr>) -> Result<ListedField> {
+        let mut field =
+            ListedField { forms: Vec::new(), constants: vec![Default::default(); constants.len()] };
+        let mut by_type = BTreeMap::<DataType, (Vec<usize>, Vec<Expr>)>::new();
+        for (code, constant) in constants.into_iter().enumerate() {
+            // Exact numbers compare alike, whatever their digits.
+            let own = self.type_of(&constant)?;
+            let own = if digits(&own).is_some() { DataType::Int64 } else { own };
+            let (codes, list) =
+                by_type.entry(own).or_insert_with(|| (Vec::new(), vec![value.clone()]));
+            codes.push(code);
+            list.push(constant);
+        }
+        for (form, (codes, list)) in by_type.into_values().enumerate() {
+            let mut comparable = self.comparable_list(list)?.into_iter();
+            field.forms.extend(comparable.next());
+            for (code, constant) in codes.into_iter().zip(comparable) {
+                field.constants[code] = (form, constant);
+            }
+        }
+        Ok(field)
     }
 
     /// Whether some values equal one of at least one row of constants of the same types.

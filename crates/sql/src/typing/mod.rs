@@ -20,6 +20,7 @@ mod intervals;
 mod listed;
 mod numeric;
 mod origins;
+mod quantifiers;
 mod reals;
 mod recursion;
 mod stored_sums;
@@ -82,6 +83,7 @@ pub(crate) fn typed_with_kinds(
     clock: Option<Clock>,
 ) -> Result<(LogicalPlan, Vec<DataType>)> {
     let plan = stored_sums::with_wide_products(uses::marked(gaps::marked(plan)?)?)?;
+    let plan = reals::with_rounded_comparisons(plan)?;
     let run = |pass: &Pass| -> Result<_> {
         let plan = typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?;
         let fields = plan.schema().fields().iter();

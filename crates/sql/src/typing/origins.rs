@@ -1,9 +1,14 @@
 //! Follows a column of a plan that is not yet typed through the steps that only hand it on.
 
 use datafusion::{
-    common::{Column, NullEquality, tree_node::TreeNodeRecursion},
+    common::{
+        Column, NullEquality,
+        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    },
+    error::Result,
     logical_expr::{
-        Distinct, Expr, JoinConstraint, LogicalPlan, TableScan, utils::grouping_set_to_exprlist,
+        Distinct, Expr, JoinConstraint, LogicalPlan, TableScan, expr_rewriter::NamePreserver,
+        utils::grouping_set_to_exprlist,
     },
 };
 
@@ -151,4 +156,24 @@ pub(super) fn origins(step: &LogicalPlan, at: usize) -> Option<Vec<Origin<'_>>> 
             inputs.find_map(|input| origins(input, input.schema().maybe_index_of_column(&column)?))
         }
     }
+}
+
+/// The plan with a change made to each node of its expressions. The change is given the steps whose rows the node reads.
+pub(super) fn rewritten(
+    plan: LogicalPlan,
+    change: impl Fn(Expr, &[&LogicalPlan]) -> Transformed<Expr>,
+) -> Result<LogicalPlan> {
+    let changed = plan.transform_down_with_subqueries(|step| {
+        let (names, unchanged) = (NamePreserver::new(&step), step.clone());
+        let has_terms = matches!(step, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
+        step.map_expressions(|expr| {
+            if matches!(expr, Expr::GroupingSet(_)) {
+                return Ok(Transformed::no(expr));
+            }
+            let name = names.save(&expr);
+            let expr = expr.transform_down(|node| Ok(change(node, &unchanged.inputs())))?;
+            Ok(if has_terms { expr.update_data(|it| name.restore(it)) } else { expr })
+        })
+    });
+    changed.data()
 }

@@ -2,21 +2,22 @@
 //!
 //! `CREATE TABLE AS` stores a sum as a plain `NUMERIC`, so that later rows may have more places. By their types, two of
 //! those multiply to 20 places and only 18 whole digits. But the catalog notes the places that the sum had, and this
-//! pass, which comes before typing, gives such a product the places that the two need.
+//! pass, which comes before typing, gives such a product the places that the two need. Where later rows need more,
+//! the product fails.
 
 use arrow::datatypes::DataType;
 use datafusion::{
     common::{
         ScalarValue,
-        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+        tree_node::{Transformed, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{Expr, LogicalPlan, expr_rewriter::NamePreserver, lit},
+    logical_expr::{Expr, LogicalPlan, lit},
 };
 
 use super::{
     expr::quoted_decimal,
-    origins::{FIRST_HANDED_ON, Origin, alternatives, call_in, origins},
+    origins::{FIRST_HANDED_ON, Origin, alternatives, call_in, origins, rewritten},
 };
 use crate::{
     scalar::{self, ROUNDED_SCALE},
@@ -61,19 +62,7 @@ pub(super) fn with_wide_products(plan: LogicalPlan) -> Result<LogicalPlan> {
     if search? != TreeNodeRecursion::Stop {
         return Ok(plan);
     }
-    let widened = plan.transform_down_with_subqueries(|step| {
-        let (names, unchanged) = (NamePreserver::new(&step), step.clone());
-        let has_terms = matches!(step, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
-        step.map_expressions(|expr| {
-            if matches!(expr, Expr::GroupingSet(_)) {
-                return Ok(Transformed::no(expr));
-            }
-            let name = names.save(&expr);
-            let expr = expr.transform_down(|node| Ok(widened(node, &unchanged.inputs())))?;
-            Ok(if has_terms { expr.update_data(|it| name.restore(it)) } else { expr })
-        })
-    });
-    widened.data()
+    rewritten(plan, widened)
 }
 
 fn widened(value: Expr, inputs: &[&LogicalPlan]) -> Transformed<Expr> {

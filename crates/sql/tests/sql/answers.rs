@@ -72,3 +72,28 @@ async fn what_is_sent_to_the_rows_is_bounded() {
         assert!(answer.starts_with("too_large"), "{beyond:.80}: {answer:.200}");
     }
 }
+
+/// If each level doubled the time, these would take days.
+#[tokio::test]
+async fn deeply_nested_calls_are_answered() {
+    let database = Database::new();
+    for (function, rest) in [
+        ("lower", ""),
+        ("replace", ", 'x', 'y'"),
+        ("concat", ", ''"),
+        ("greatest", ", ''"),
+        ("coalesce", ", ''"),
+        ("nullif", ", ''"),
+    ] {
+        let value = format!(
+            "{}district{}",
+            format!("{function}(").repeat(40),
+            format!("{rest})").repeat(40)
+        );
+        assert_eq!(
+            database.ask(&format!("SELECT max({value}) FROM r WHERE id = 1")).await,
+            "a",
+            "{function}"
+        );
+    }
+}

@@ -61,7 +61,7 @@ const GRAMMAR: &[(&str, &str, &str)] = &[
     ),
     (
         "$T",
-        "ts; ts; seen; ts::timestamp; TIMESTAMP '2024-01-31 23:30:00'; \
+        "ts::timestamptz; ts::timestamptz; seen::timestamptz; ts::timestamp; TIMESTAMP '2024-01-31 23:30:00'; \
          TIMESTAMP '2018-03-25 02:30+05'; TIMESTAMPTZ '2018-10-28 02:30 Europe/Zurich'",
         "$T + INTERVAL '1 month'; $T - INTERVAL '1 year 2 days 00:30'; $T + ($I) * INTERVAL '7 min'; \
          ($Y) + INTERVAL '90 minutes'; ($Y)::timestamp; date_trunc('quarter', $T); \
