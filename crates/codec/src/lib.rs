@@ -50,6 +50,7 @@ pub use digest::digest;
 pub use key_page::PlacedKey;
 pub use points::{BlockGuide, CopyPoints, IntegerSet, KeptCopy, Point, PointReader, Value};
 pub use prefetch::{PREFETCH_ROWS, prefetch};
+pub use rows::without_null_columns;
 pub use scalars::{Reader, Writer};
 pub use scan::{
     Best, Buckets, Codes, Condition, Entries, Evaluated, Expression, Patch, Patched, Slice, Tile,

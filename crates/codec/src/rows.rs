@@ -152,6 +152,32 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// Some rows without the columns at their end that have only NULLs, beyond the first `least_width`. It needs no
+/// schema, and leaves the other columns as they are coded.
+pub fn without_null_columns(rows: &[u8], least_width: usize) -> Result<Vec<u8>> {
+    let mut input = Reader::new(rows);
+    let mut coded = input.coded_rows()?;
+    input.finish()?;
+    while let [.., last] = coded.columns[..]
+        && coded.columns.len() > least_width
+    {
+        if coded.rows > 0 {
+            let column =
+                coded.decode(coded.columns.len() - 1, &carrier(Reader::new(last).u8()?)?)?;
+            if column.logical_null_count() < coded.rows {
+                break;
+            }
+        }
+        coded.columns.pop();
+    }
+    let mut out = Writer::new();
+    out.each_column(coded.rows, coded.columns.into_iter(), |part, bytes| {
+        part.raw(bytes);
+        Ok(())
+    })?;
+    Ok(out.into_bytes())
+}
+
 /// A batch that keeps its length even if it has no columns.
 fn batch_of(schema: SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(rows));

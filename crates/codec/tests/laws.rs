@@ -6,7 +6,7 @@ use arrow::{array::*, compute::cast, datatypes::*};
 use proptest::{
     collection::vec, prelude::*, sample::Index, strategy::ValueTree, test_runner::TestRunner,
 };
-use tallyfold_codec::{Reader, Writer, digest};
+use tallyfold_codec::{Reader, Writer, digest, without_null_columns};
 use tallyfold_mutate::{Mutator, for_cases};
 
 /// Columns that favour each coding in turn.
@@ -221,4 +221,29 @@ fn columns_keep_to_their_byte_budgets() {
     assert!(written(|writer| writer.floats(&degrees)).len() <= 260);
     let thrice: Vec<_> = volts.iter().map(|volts| volts * 3.0).collect();
     assert!(written(|writer| writer.floats(&thrice)).len() <= 260);
+}
+
+#[test]
+fn null_columns_at_the_end_go_without_a_schema() {
+    let coded = |rows: usize, columns: &[ArrayRef]| {
+        let mut out = Writer::new();
+        out.columns(rows, columns).unwrap();
+        out.into_bytes()
+    };
+    let nulls = |data_type| new_null_array(&data_type, 2);
+    let columns = [
+        nulls(DataType::Int32),
+        Arc::new(StringArray::from(vec![None, Some("north")])),
+        nulls(DataType::Int64),
+        nulls(DataType::Utf8),
+        nulls(DataType::Float64),
+        nulls(DataType::Boolean),
+        nulls(DataType::Decimal128(20, 4)),
+    ];
+    let empty = columns.each_ref().map(|column| column.slice(0, 0));
+    for (least_width, width) in [(1, 2), (3, 3), (9, 7)] {
+        let narrowed = without_null_columns(&coded(2, &columns), least_width);
+        assert_eq!(narrowed, Ok(coded(2, &columns[..width])));
+    }
+    assert_eq!(without_null_columns(&coded(0, &empty), 1), Ok(coded(0, &empty[..1])));
 }

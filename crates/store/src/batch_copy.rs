@@ -92,6 +92,10 @@ impl TrimmedDigest {
         Self { last_deletion, ..self }
     }
 
+    pub(crate) fn last_deletion(&self) -> Option<Snapshot> {
+        self.last_deletion
+    }
+
     /// What stands for all of it.
     pub fn hash(&self) -> [u8; 16] {
         self.hash

@@ -201,15 +201,22 @@ impl SegmentSet {
         segments.iter().map(count).sum()
     }
 
-    /// See [`crate::Store::emptied`].
-    pub fn emptied(&self, span: Span) -> Result<BTreeSet<Attempt>> {
+    /// See [`crate::Store::emptied_or_trimmed_after`].
+    pub fn emptied_or_trimmed_after(
+        &self,
+        span: Span,
+        after: Snapshot,
+    ) -> Result<BTreeSet<Attempt>> {
         let segments = Vec::from_iter(self.folder.shard_state.lock().segments(span).cloned());
         let mut attempts = BTreeSet::new();
         for segment in segments {
             let source = Source::open(&self.folder, &segment)?;
-            let batches = source.contents()?.listing.batches.iter();
-            let emptied = batches.filter(|it| it.rows == 0 && it.saved_rows > 0);
-            attempts.extend(emptied.map(|batch| batch.id.attempt));
+            let contents = source.contents()?;
+            let harmed = contents.listing.batches.iter().filter(|batch| {
+                let trimmed = contents.trimmed_digest(batch);
+                trimmed.is_some_and(|it| batch.rows == 0 || it.last_deletion() > Some(after))
+            });
+            attempts.extend(harmed.map(|batch| batch.id.attempt));
         }
         Ok(attempts)
     }

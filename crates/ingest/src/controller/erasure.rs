@@ -12,6 +12,9 @@
 //! A silent holder may have the last copy of a batch, which is of use only together with the deletions. So
 //! those are kept for it. Once all others have erased them, they leave room for new ones all the same.
 //!
+//! A ledger that has gone back may have forgotten that a round had begun. The copies which that has trimmed are
+//! taken back only once it has begun again, so the removals from before an accepted loss do not wait.
+//!
 //! A round ends the backup of every earlier snapshot. So that a backup can finish even if it takes longer
 //! than the time between rounds, it may put the next one on [hold](HoldErasure).
 
@@ -195,10 +198,13 @@ async fn tend(
     let Some(state) = removals.state() else { return Ok(Replies::new()) };
     let mut is_held = false;
     let is_crowded = !removals.has_capacity_for(CROWDED_AT_ONE_IN);
+    let loss = ledger.catalog().tables.get(&table).and_then(|it| it.last_accepted_loss());
+    let overdue = loss.map(|it| it.min(removals.last())).filter(|&it| state.erasing < it);
     match state.scheduled {
         None if state.erasing < removals.last() => {
             let now = ledger.steady_micros().await;
-            let step = match next_round.filter(|_| !is_crowded) {
+            let overdue_round = overdue.map(|through| (through, Duration::ZERO));
+            let step = match overdue_round.or(next_round.filter(|_| !is_crowded)) {
                 Some((through, age)) => ErasureStep::ScheduleThrough(through, now - micros(age)),
                 None => ErasureStep::Schedule(now),
             };
@@ -208,7 +214,9 @@ async fn tend(
             is_held = ledger.has_time_come(since.saturating_add(wait_micros)).await;
         }
         Some((through, since))
-            if is_crowded || ledger.has_time_come(since.saturating_add(wait_micros)).await =>
+            if is_crowded
+                || overdue.is_some()
+                || ledger.has_time_come(since.saturating_add(wait_micros)).await =>
         {
             let survey = Survey::of(net, ledger, table, through).await;
             let must_begin = !removals.has_capacity_for(CROWDED_AT_ONE_IN / 2);

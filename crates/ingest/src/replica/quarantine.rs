@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tallyfold_codec::without_null_columns;
 use tallyfold_ledger::Quarantined;
 use tallyfold_model::{Error, NodeId, Result, Shard, Snapshot, Span};
 use tallyfold_net::{Method, Purpose, Request};
@@ -72,9 +73,13 @@ impl Replica {
     ) -> Result<Quarantined> {
         let mut all = Quarantined::default();
         for store in self.quarantine(shard) {
-            // A batch that a forgotten erasure has emptied can never be taken back, and has no row to lose.
-            let emptied = store.emptied(shard, span).await?;
-            let mut attempts = &store.attempts(shard, span).await? - &emptied;
+            // A batch from which a forgotten removal has taken rows can never be taken back.
+            let shared = match self.follower.catalog().has_accepted_loss() {
+                true => self.follower.shared_with(&store.timeline_ids(shard)),
+                false => store.trimmed_through(shard),
+            };
+            let harmed = store.emptied_or_trimmed_after(shard, span, shared).await?;
+            let mut attempts = &store.attempts(shard, span).await? - &harmed;
             // Nor can a batch that has missed an erasure here.
             if let Some(removals) = self.follower.removals(shard.table)
                 && store.erasure(shard).clean < removals.erased
@@ -171,6 +176,7 @@ impl Sweep<'_> {
                 let is_remembered =
                     !page.timeline_ids.is_empty() && page.trimmed <= erasure.erasing.min(shared);
                 let erasing = if is_remembered { erasure.erasing } else { Snapshot::EMPTY };
+                let copies = self.without_forgotten_columns(copies).await;
                 self.verify_and_put(copies, Erasure { erasing, ..erasure }).await?;
                 if worker != replica.net.me() {
                     replica.throttle.admit(bytes).await;
@@ -178,5 +184,24 @@ impl Sweep<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A copy has NULLs in the further columns of the batches with which it has shared a block. The ledger may
+    /// have forgotten those columns, or have given their positions to others since.
+    async fn without_forgotten_columns(
+        &self,
+        mut copies: Vec<(Wanted, BatchCopy)>,
+    ) -> Vec<(Wanted, BatchCopy)> {
+        let width = self.table.original_width();
+        let narrow = move || {
+            for (_, copy) in &mut copies {
+                // A damaged copy is left for its verification to refuse.
+                if let Ok(bytes) = without_null_columns(&copy.bytes, width) {
+                    copy.bytes = bytes.into();
+                }
+            }
+            copies
+        };
+        self.replica.host.bulk(narrow).await
     }
 }

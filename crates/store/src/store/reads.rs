@@ -207,10 +207,16 @@ impl Store {
         local.io(move |local| local.attempts(span)).await
     }
 
-    /// The attempts of those batches in a span's segments of which an erasure has left no row.
-    pub async fn emptied(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
+    /// The attempts of those batches in a span's segments of which an erasure has left no row, or whose
+    /// [date](crate::BatchCopy::last_deletion) lies after a snapshot.
+    pub async fn emptied_or_trimmed_after(
+        &self,
+        shard: Shard,
+        span: Span,
+        after: Snapshot,
+    ) -> Result<BTreeSet<Attempt>> {
         let Ok(local) = self.local(shard) else { return Ok(BTreeSet::new()) };
-        local.io(move |local| local.segments.emptied(span)).await
+        local.io(move |local| local.segments.emptied_or_trimmed_after(span, after)).await
     }
 
     /// The batches of a span that are known here, held or not, in no order and some twice.

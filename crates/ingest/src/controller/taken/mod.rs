@@ -30,6 +30,9 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const MOST_KEYS_IN_A_STEP: usize = 16_384;
 /// A partition that is back has at least so long to catch up and answer, before it erases without a word.
 const LEAST_PATIENCE: Duration = Duration::from_secs(30);
+/// The same for a removal from before an accepted loss. If the ledger has forgotten its erasure, no replica can
+/// tell what it took, and none can take its batches back while the partition is held back.
+const PATIENCE_AFTER_A_LOSS: Duration = Duration::from_secs(2);
 
 /// Asks a replica for [`Store::taken`].
 #[derive(Serialize, Deserialize)]
@@ -153,8 +156,12 @@ pub async fn keep_asking(
             (undecided.into_iter().filter(|it| held_back.contains_key(it)))
                 .map(|it| (it, undecided_since.get(&it).copied().unwrap_or_else(Instant::now))),
         );
-        let patience = ledger.stretched(LEAST_PATIENCE).max(within / 6);
-        let overdue = undecided_since.iter().filter(|(_, since)| patience < since.elapsed());
+        let loss = ledger.catalog().tables.get(&table).and_then(|it| it.last_accepted_loss());
+        let patience = |partition| match loss.is_some_and(|loss| held_back[partition] < loss) {
+            true => PATIENCE_AFTER_A_LOSS,
+            false => ledger.stretched(LEAST_PATIENCE).max(within / 6),
+        };
+        let overdue = undecided_since.iter().filter(|(it, since)| patience(*it) < since.elapsed());
         let unknown = BTreeSet::from_iter(overdue.map(|(&partition, _)| partition));
         if !findings.is_empty() || !unknown.is_empty() {
             let step = ErasureStep::NoteFindings { findings: first_of(findings), unknown };
