@@ -140,6 +140,11 @@ pub(crate) async fn agreed_if(node: &Node, is_due: impl Fn(Time) -> bool) -> Opt
     is_due(time).then_some(time)
 }
 
+/// See [`crate::Ledger::retention_micros`].
+pub(crate) async fn for_retention(node: &Node) -> Result<i64> {
+    Ok(poll(node).await?.1.retention_micros)
+}
+
 /// See [`crate::Ledger::micros_for_tokens`].
 pub(crate) async fn for_tokens(node: &Node) -> Result<i64> {
     let (Anchor { steady_micros, wall_micros, latest_wall_micros, .. }, _) = poll(node).await?;

@@ -17,13 +17,6 @@ use tallyfold_model::{BatchId, Code, Digest, Error, Reason, Result, RetentionWat
 use super::{Receipt, Shared, parts::Within, write::Parcel};
 use crate::copies;
 
-/// Where a table's retention ends at the time `now`, if a shorter one has left its watermark above that.
-fn end_below_watermark(table: &Table, now: i64) -> Option<RetentionWatermark> {
-    let kept = table.spec.retention.and_then(|it| i64::try_from(it.as_micros()).ok());
-    let end = RetentionWatermark(kept.map_or(i64::MIN, |kept| now.saturating_sub(kept)));
-    (end < table.watermark && table.may_have_outgrown_its_watermark()).then_some(end)
-}
-
 /// See [`tallyfold_ledger::Outcome::MayRepeatExpired`].
 pub(super) fn unlisted(table: &Table, batch: &BatchId, code: Code) -> Error {
     let message = format!(
@@ -41,8 +34,21 @@ pub(super) fn has_surely_expired(refusal: &Error) -> bool {
 }
 
 impl Shared {
+    /// Where a table's retention ends, if a shorter one has left its watermark above that. It goes by the
+    /// ledger's time, since to a fast clock retained rows seem too old anyway.
+    async fn end_below_watermark(&self, table: &Table) -> Result<Option<RetentionWatermark>> {
+        if !table.may_have_outgrown_its_watermark() {
+            return Ok(None);
+        }
+        let end = match table.spec.retention.and_then(|it| i64::try_from(it.as_micros()).ok()) {
+            Some(kept) => self.ledger.retention_micros().await?.saturating_sub(kept),
+            None => i64::MIN,
+        };
+        Ok(Some(RetentionWatermark(end)).filter(|&end| end < table.watermark))
+    }
+
     /// Fails with this code if the watermark would take a row of a new batch that the retention keeps.
-    pub(super) fn require_all_retained(
+    pub(super) async fn require_all_retained(
         &self,
         table: &Table,
         parcel: &Parcel,
@@ -56,7 +62,7 @@ impl Shared {
             }
         };
         if !parcel.begins_below(watermark)
-            || !end_below_watermark(table, self.host.wall_clock_micros()).is_some_and(loses_rows)
+            || !self.end_below_watermark(table).await?.is_some_and(loses_rows)
         {
             return Ok(());
         }

@@ -49,6 +49,13 @@ impl LedgerClient {
         }
     }
 
+    pub async fn retention_micros(&self) -> Result<i64> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.retention_micros().await,
+            Self::Worker(worker) => worker.retention_micros().await,
+        }
+    }
+
     pub fn beat(&self) -> Option<Beat> {
         match self {
             Self::Gateway { ledger, .. } => ledger.beat(),

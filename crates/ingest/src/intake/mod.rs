@@ -260,14 +260,6 @@ impl Intake {
             let message = format!("a producer's name has 1 to {LONGEST_PRODUCER_BYTES} bytes");
             return Err(Error::new(Code::BadRequest, message));
         }
-        let replaced = if let Some(Clause::Replaces(it)) = clause { Some(it) } else { None };
-        if batch.is_reserved(replaced) {
-            let message = format!(
-                "the producer's name {:?} is reserved for batches that Tallyfold makes itself; choose another",
-                batch.producer
-            );
-            return Err(Error::new(Code::BadRequest, message));
-        }
         if body.len() > config.largest_batch_bytes {
             let message = format!("a batch has at most {} bytes", config.largest_batch_bytes);
             return Err(Error::new(Code::TooLarge, message));
@@ -319,7 +311,8 @@ impl Intake {
 
     /// A producer that sends a batch again sends the same bytes, which may be read otherwise by
     /// now: columns have been renamed, or added so that the rows take more space. So a batch that
-    /// is refused is tried under each former declaration, as a replay only.
+    /// is refused is tried under each former declaration, as a replay only. So is one under a reserved
+    /// name, which an earlier release may have saved.
     async fn save_in(
         &self,
         table: &Arc<Table>,
@@ -328,9 +321,19 @@ impl Intake {
         format: Format,
         body: &Bytes,
     ) -> Result<Receipt> {
-        let refusal = match self.save_as_named(table, batch, clause, format, body).await {
-            Err(it) if matches!(it.code, Code::BadRow | Code::Conflict | Code::TooLarge) => it,
-            verdict => return verdict,
+        let replaced = if let Some(Clause::Replaces(it)) = clause { Some(it) } else { None };
+        let is_reserved = batch.is_reserved(replaced);
+        let refusal = if is_reserved {
+            let message = format!(
+                "the producer's name {:?} is reserved for batches that Tallyfold makes itself; choose another",
+                batch.producer
+            );
+            Error::new(Code::BadRequest, message)
+        } else {
+            match self.save_as_named(table, batch, clause, format, body).await {
+                Err(it) if matches!(it.code, Code::BadRow | Code::Conflict | Code::TooLarge) => it,
+                verdict => return verdict,
+            }
         };
         let mut formats = vec![format];
         // A refusal of the clause is not about the rows, and stands.
@@ -340,7 +343,7 @@ impl Intake {
         let is_too_large = refusal.code == Code::TooLarge;
         let mut specs = table.specs_before_renames(Snapshot::EMPTY);
         // A view that refuses the rows may be younger than their batch.
-        if self.0.ledger.catalog().state_tables(table.id).next().is_some() {
+        if is_reserved || self.0.ledger.catalog().state_tables(table.id).next().is_some() {
             specs.insert(0, table.spec.clone());
         }
         if specs.is_empty() && formats.len() == 1 && !is_too_large {
@@ -436,7 +439,9 @@ impl Intake {
         let is_all_old =
             table.watermark.is_above(parcel.zone_map.times) && (clause.is_none() || is_replacement);
         let code = if is_all_old { Code::Expired } else { Code::BadRow };
-        if let (None, Err(refusal)) = (&saved, self.0.require_all_retained(table, &parcel, code)) {
+        if saved.is_none()
+            && let Err(refusal) = self.0.require_all_retained(table, &parcel, code).await
+        {
             ledger.newest().await?;
             ledger.find(table.id, batch).await?.ok_or(refusal)?;
         }

@@ -64,6 +64,10 @@ fn token() -> Option<TokenHash> {
 #[derive(Serialize, Deserialize)]
 struct Newest;
 
+/// Asks for the time that retention goes by.
+#[derive(Serialize, Deserialize)]
+struct RetentionTime;
+
 #[derive(Serialize, Deserialize)]
 struct Find(TableId, BatchId);
 
@@ -123,6 +127,12 @@ const fn method(id: u8) -> Method {
 impl Request for Newest {
     type Reply = [Snapshot; 2];
     const METHOD: Method = method(50);
+}
+
+impl Request for RetentionTime {
+    type Reply = i64;
+    const METHOD: Method = method(88);
+    const SINCE: Version = Version::V13;
 }
 
 impl Request for Find {
@@ -207,6 +217,9 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
         ledger.newest().await?;
         Ok([ledger.catalog().version, ledger.layout().version])
+    });
+    net.serve_with(ledger.clone(), |ledger, _, RetentionTime| async move {
+        ledger.retention_micros().await
     });
     net.serve_with(ledger.clone(), |ledger, _, Find(table, batch)| async move {
         ledger.find(table, &batch).await
@@ -320,6 +333,14 @@ impl Relayed {
 
     pub async fn newest(&self) -> Result<()> {
         self.relay.catch_up().await
+    }
+
+    /// Before version 13 no gateway tells it. An earlier time only has more batches refused.
+    pub async fn retention_micros(&self) -> Result<i64> {
+        match self.relay.net.versions().has(RetentionTime::SINCE) {
+            true => self.relay.call(&RetentionTime).await,
+            false => Ok(i64::MIN),
+        }
     }
 
     /// Most producers count upwards, so a batch with a higher number than any before is new.

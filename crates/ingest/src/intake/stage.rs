@@ -189,7 +189,7 @@ impl Intake {
         let pack = move || Parcel::of(&packed_table, batch, rows);
         let mut parcel = self.0.host.bulk_of(size_bytes, pack).await?;
         parcel.outlast(provenance.lasts_until);
-        self.0.require_all_retained(table, &parcel, Code::Expired)?;
+        self.0.require_all_retained(table, &parcel, Code::Expired).await?;
         // Unlike a batch's reply, a statement's has no way to say that some rows never count.
         if parcel.expired_rows > 0 {
             let message =
@@ -236,7 +236,7 @@ impl Intake {
         let _reservation = budget::admit(&self.0.budget, body.len())?;
         let (mut parcel, _reservation) =
             self.0.packer.pack(table, self.0.ledger.catalog(), &batch, Format::Arrow, body).await?;
-        self.0.require_all_retained(table, &parcel, Code::Expired)?;
+        self.0.require_all_retained(table, &parcel, Code::Expired).await?;
         let Parcel { rows, expired_rows, .. } = parcel;
         if table.limit.is_above(parcel.zone_map.times) {
             return Ok((None, rows));

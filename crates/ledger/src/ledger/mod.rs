@@ -306,6 +306,11 @@ impl Ledger {
         time::for_tokens(&self.0).await
     }
 
+    /// The time that retention goes by, in microseconds since 1970. It asks the voters.
+    pub async fn retention_micros(&self) -> Result<i64> {
+        time::for_retention(&self.0).await
+    }
+
     /// How far most voters' wall clocks were lately ahead of the time that retention goes by.
     pub fn clock_gap_micros(&self) -> i64 {
         self.0.state(|state| state.time.clock.as_ref().map_or(0, |clock| clock.gap_micros()))
