@@ -118,11 +118,14 @@ fn authorize_change(
         PUBLIC => rights.require(Right::Admin),
         _ => rights.require_on(Right::Admin, name),
     };
+    // The ledger would take such a view for a rival's, and the statement would be tried again in vain.
+    let is_hidden_view = |name: &str| {
+        let table = committed.view(name).and_then(|view| committed.tables.get(&view.table));
+        table.is_some_and(|it| rights.require_table(&it.spec.name).is_err())
+    };
     let create = |name: &str| {
         own(name)?;
-        // The ledger would refuse the name as a rival's, and the statement would be tried again in vain.
-        let table = committed.view(name).and_then(|view| committed.tables.get(&view.table));
-        match table.is_some_and(|it| rights.require_table(&it.spec.name).is_err()) {
+        match is_hidden_view(name) {
             true => Err(Error::new(
                 Code::Forbidden,
                 format!("{name:?} is a view that this token is not for"),
@@ -179,6 +182,16 @@ fn authorize_change(
                 create(name_of(&source.table))?;
             }
             create(view.name())
+        }
+        Statement::Declare(declaration @ Declaration::DropSchema(schema)) => {
+            rights.require_on(Right::Admin, &declaration.subject())?;
+            let mut names = committed.relation_names();
+            if names.any(|name| committed.split(name).0 == schema && is_hidden_view(name)) {
+                let message =
+                    format!("the schema {schema:?} has a view that this token is not for");
+                return Err(Error::new(Code::Forbidden, message));
+            }
+            Ok(())
         }
         Statement::Declare(declaration) => rights.require_on(Right::Admin, &declaration.subject()),
         // There is nothing to drop, perhaps not even a schema yet.
