@@ -181,7 +181,14 @@ impl Node {
                 Ok(Done::CheckAgain) => None,
                 // An earlier try at this very batch may be what has moved the offset.
                 Ok(Done::WrongOffset { from, actual }) => {
-                    Some(wrong_offset(&batch.producer, from, actual))
+                    let mut refusal = wrong_offset(&batch.producer, from, actual);
+                    // Without its record, nothing shows that it begins where it first did.
+                    if Box::pin(self.given_up(table, batch)).await?.is_some() {
+                        refusal.message += &format!(
+                            "; if batch {batch} has been given up, send it without from_offset"
+                        );
+                    }
+                    Some(refusal)
                 }
                 Ok(other) => return Err(unexpected(other)),
                 // It may also have been saved before its table was dropped.

@@ -198,6 +198,9 @@ impl Loader {
                  an ALTER TABLE. If the table still has it, correct it by hand.\n{summary}"
             );
         }
+        if let Some(refusals) = load.refusals() {
+            bail!("{refusals}\nThe rest of the file is loaded: {summary}");
+        }
         let (snapshot, seconds) = (load.snapshot(), began.elapsed().as_secs_f64());
         Ok(format!("{summary} · snapshot {snapshot} · {seconds:.1} s"))
     }

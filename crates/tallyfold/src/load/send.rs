@@ -51,6 +51,8 @@ pub struct Load<'a> {
     grown_rows: Cell<u64>,
     /// The place of a line that has grown, and whose half a statement has taken out of its batch.
     left_half: OnceCell<String>,
+    /// The places of the given-up batches that the table does not take again, each with its reason.
+    refused: RefCell<Vec<String>>,
     snapshot: Cell<u64>,
 }
 
@@ -76,6 +78,7 @@ impl<'a> Load<'a> {
             expired_rows: Cell::new(0),
             grown_rows: Cell::new(0),
             left_half: OnceCell::new(),
+            refused: RefCell::default(),
             snapshot: Cell::new(0),
         }
     }
@@ -364,6 +367,14 @@ impl<'a> Load<'a> {
                 }
                 self.tally(&self.expired_rows, count);
             }
+            // It may be refused for good, which must not keep the file's other rows out.
+            Err(failure)
+                if is_refusal(&failure, Code::Conflict)
+                    && known.is_none()
+                    && self.loader.given_up.as_ref().is_some_and(|it| it.has(&batch)) =>
+            {
+                self.refused.borrow_mut().push(format!("{place} cannot be saved again: {failure}"));
+            }
             Err(failure) if is_refusal(&failure, Code::Conflict) => {
                 ensure!(
                     known.is_some(),
@@ -477,6 +488,11 @@ impl<'a> Load<'a> {
     /// A line that the table may have only the beginning of, and that this run is the first to pass.
     pub fn left_half(&self) -> Option<&String> {
         self.left_half.get()
+    }
+
+    /// A line for each given-up batch that the table has not taken again, if there are any.
+    pub fn refusals(&self) -> Option<String> {
+        Some(self.refused.borrow().join("\n")).filter(|it| !it.is_empty())
     }
 
     /// One that holds all that has been saved so far.

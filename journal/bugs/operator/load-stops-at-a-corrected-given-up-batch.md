@@ -1,0 +1,11 @@
+# operator/load-stops-at-a-corrected-given-up-batch
+
+**Found by** an independent check of the clients.
+
+**Showed.** A growing file's batch was given up, and one of its keys was corrected afterwards. Every later `load` stopped at the 409 for that batch, blamed another load, and never added the file's new rows.
+
+**Cause.** `load` took every conflict of an unlisted batch for a rival's, and it fills gaps before it sends new rows.
+
+**Fix.** It notes the conflict of a given-up batch, loads the rest, and exits with 1, the lines and the ledger's reason. Each later run does so too, since the table still lacks those rows.
+
+**Test.** The case.
