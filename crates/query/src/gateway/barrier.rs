@@ -3,7 +3,7 @@
 //! Counts of rows and of bytes, plans, the extent of what is missing, and earlier snapshots all tell of the rows that
 //! the view leaves out. The planner keeps the reader's expressions from those rows.
 
-use tallyfold_model::{Catalog, Code, Error, Result};
+use tallyfold_model::{Catalog, Code, Error, Reason, Result};
 use tallyfold_sql::PlannedQuery;
 
 /// Whether a query reads a table that its token may not name.
@@ -20,11 +20,14 @@ pub fn refuse(what: &str, query: &PlannedQuery, catalog: &Catalog) -> Result<()>
     if is_refused { Err(Error::new(Code::Forbidden, message())) } else { Ok(()) }
 }
 
-/// An error of such a query's run, without any sizes, times or keys that it quotes of a table.
+/// An error of such a query's run, without any values, sizes, times or keys that it quotes of a table.
 pub fn without_details(error: Error) -> Error {
     let what = match error.code {
-        // Only the reader's own rows cause these.
-        Code::BadValue | Code::Overflow => return error,
+        // The view's own conditions meet every row, and an error does not say whose it was.
+        Code::BadValue if error.is(Reason::DivisionByZero) => "division by zero",
+        Code::BadValue if error.is(Reason::SeveralMatches) => "a subquery has several rows",
+        Code::BadValue => "a value is invalid",
+        Code::Overflow => "a value is out of range",
         Code::Timeout | Code::Cancelled | Code::Overloaded | Code::Unauthenticated => return error,
         Code::Unavailable => "some of the view's rows are out of reach",
         Code::TooLarge => "the query is too large",

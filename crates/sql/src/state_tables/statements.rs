@@ -96,7 +96,8 @@ pub(crate) fn purge(name: &str, catalog: &Catalog) -> Option<Result<Statement>> 
     let is_named = |it: &&Arc<Table>| it.spec.name == name && it.state_source().is_some();
     if was_dropped
         && catalog.dropped_states(name).is_none()
-        && let Some(states) = catalog.tables.values().find(is_named)
+        && let Some(states) =
+            catalog.tables.values().filter(|it| !catalog.conceals(it.id)).find(is_named)
     {
         return Some(Err(unsupported(format!(
             "the view has been dropped with the table {:?}; purge that, or bring it back first",

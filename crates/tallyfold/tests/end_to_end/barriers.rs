@@ -170,6 +170,30 @@ async fn no_column_of_a_view_is_computed_on_the_rows_of_another() {
 }
 
 #[tokio::test]
+async fn a_view_that_fails_on_the_row_of_another_quotes_none_of_it() {
+    let cluster = cluster(1).await;
+    let s1 = supplier(&cluster, "s1");
+    let joined = format!("JOIN periods p ON {IN_FORCE}");
+    let views = [
+        "r.meter FROM readings r WHERE EXPR > 0 AND supplier = current_user".to_owned(),
+        format!("r.meter FROM readings r {joined} WHERE EXPR > 0"),
+        "r.meter FROM readings r JOIN periods p ON p.meter = EXPR AND p.supplier = current_user"
+            .into(),
+        format!(
+            "r.meter FROM (SELECT meter, ts, max(EXPR) AS x FROM readings GROUP BY 1, 2) r {joined} WHERE x > 0"
+        ),
+    ];
+    let values = ["note::INT", "length(to_date(note, 'DD')::TEXT)", "(kwh || '000')::SMALLINT"];
+    for (view, value) in views.iter().flat_map(|view| values.map(|it| (view, it))) {
+        let select = view.replace("EXPR", value);
+        let create = "CREATE OR REPLACE VIEW parsed WITH (security_barrier) AS SELECT";
+        cluster.ask(&format!("{create} {select}")).await;
+        let told = refusal(s1.ask(&QueryRequest::new("SELECT * FROM parsed")).await).message;
+        assert!(!told.contains("secret") && !told.contains("77"), "{select}: {told}");
+    }
+}
+
+#[tokio::test]
 async fn nothing_but_its_rows_tells_a_supplier_of_the_tables() {
     let cluster = cluster(1).await;
     let s1 = supplier(&cluster, "s1");
