@@ -18,7 +18,8 @@ use crate::Part;
 
 /// Formats 1 and 2 are still read. Neither says when columns were changed, and format 1 has no
 /// generations and no losses. Format 3 has no primary keys. Format 4 has nothing that needs version 11.
-/// Format 5 has nothing that needs version 12, and is written while that is so, since the release before can restore it.
+/// Format 5 has nothing that needs version 12. It is no longer written, since the commands that know only
+/// that would delete the files of earlier backups.
 const FORMAT: u32 = 6;
 
 /// What the destination has called the contents of some files, by their paths, when those were known to be sound.
@@ -272,8 +273,7 @@ impl Manifest {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let format = if self.since() >= Version::V12 { FORMAT } else { 5 };
-        let envelope = Envelope { format, checksum: self.checksum(), backup: self };
+        let envelope = Envelope { format: FORMAT, checksum: self.checksum(), backup: self };
         serde_json::to_vec_pretty(&envelope).expect("a manifest is plain data")
     }
 

@@ -37,7 +37,7 @@ impl Client {
     /// A header of each [post](Self::post), with the newest version of the protocol that the command knows. Those of
     /// version 11 send no number, and earlier ones no header.
     pub const RELEASE_HEADER: &str = "tallyfold-release";
-    const NEWEST_VERSION: &str = "12";
+    const NEWEST_VERSION: &str = "13";
 
     /// A client of the open node at `address`: a URL, or `host:port`. See also [`Credentials`].
     pub fn new(address: &str) -> Self {

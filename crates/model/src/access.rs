@@ -129,6 +129,13 @@ impl Rights {
         self
     }
 
+    /// Takes each name that stands for all of a schema out of their tables.
+    pub fn forget_whole_schemas(&mut self) {
+        if let Some(scope) = &mut self.scope {
+            Arc::make_mut(scope).retain(|name| !name.ends_with(ALL_OF_SCHEMA));
+        }
+    }
+
     /// The schemas in which they allow everything, if there are any.
     pub fn schemas(&self) -> Option<&TableScope> {
         self.schemas.as_ref()

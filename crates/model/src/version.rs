@@ -15,8 +15,8 @@ use crate::{Code, Error, Result};
 pub struct Version(pub u16);
 
 impl Version {
-    /// The first that had a number. Folders of earlier releases are migrated to it. It is only read: the first entry
-    /// that this binary adds to such a ledger activates version 11.
+    /// The first that had a number. Folders of earlier releases are migrated to it. It is only read, as is the next:
+    /// the first entry that this binary adds to such a ledger activates the newest version.
     pub const FIRST: Self = Self(10);
     /// The first that changes what some commands do, and adds a section to the ledger's state.
     pub const V11: Self = Self(11);
@@ -43,14 +43,14 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// Those of this binary.
-    pub const SUPPORTED: Self = Self { oldest: Version::V11, newest: Version::V13 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V12, newest: Version::V13 };
 
     /// Fails, with advice for the operator, unless such a binary can run where a version is active.
     pub fn require(self, active: Version) -> Result<()> {
         let Self { oldest, newest } = self;
         let advice = if active > newest {
             format!("knows none after {newest}: run a newer release")
-        } else if active.max(Version::V11) < oldest {
+        } else if active.max(Version::V12) < oldest {
             format!("knows none before {oldest}: run an earlier release, and finalize that first")
         } else {
             return Ok(());

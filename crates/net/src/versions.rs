@@ -22,12 +22,12 @@ impl Versions {
     /// Whether what a version has added may be sent or stored. It may be received sooner, from a node
     /// that has heard of the upgrade first.
     pub fn has(self, version: Version) -> bool {
-        version <= self.usable()
+        version <= self.in_use().max(self.supported.oldest)
     }
 
-    /// The newest version that it [has](Self::has).
-    pub fn usable(self) -> Version {
-        self.active.unwrap_or(self.supported.oldest).max(self.supported.oldest)
+    /// The version whose layouts files must have. A node that its cluster has refused can still go back.
+    pub fn in_use(self) -> Version {
+        self.active.unwrap_or(self.supported.oldest)
     }
 
     /// The same, as an error for a client.
@@ -48,7 +48,8 @@ impl Versions {
         let oldest = ours.oldest.max(theirs.oldest);
         let used = active.map_or(oldest, |active| active.max(oldest));
         // At any later version, a node that has dropped it stops when it opens its folder or joins.
-        let is_left_behind = |it: &Version| *it == Version::FIRST && ours.oldest != theirs.oldest;
+        let is_left_behind =
+            |it: &Version| *it < oldest.min(Version::V12) && ours.oldest != theirs.oldest;
         let message = if let Some(active) = active.filter(is_left_behind) {
             format!(
                 "the cluster is at {active}, and one of these two nodes knows none before {oldest}: \
@@ -84,6 +85,10 @@ mod tests {
             (node(10, 10, 10), node(11, 12, 10), false),
             (node(10, 11, 10), node(11, 12, 10), false),
             (node(11, 12, 10), node(11, 12, 10), true),
+            (node(10, 11, 11), node(12, 13, 11), false),
+            (node(11, 12, 11), node(12, 13, 11), false),
+            (node(11, 12, 12), node(12, 13, 11), true),
+            (node(12, 13, 11), node(12, 13, 11), true),
         ] {
             assert_eq!(one.check_peer(other).is_ok(), may_talk, "{one:?} {other:?}");
             assert_eq!(other.check_peer(one).is_ok(), may_talk, "{other:?} {one:?}");

@@ -1,5 +1,6 @@
 """Meters change their collectors while the nodes go to this release one by one, and after `finalize`. Batches come to every
-node, and correct earlier readings. Each reading must count once, with its last value. CONTROL=1 lets no meter move."""
+node, and correct earlier readings. Each reading must count once, with its last value.
+EARLIER names the binary of f9352a16. CONTROL=1 lets no meter move."""
 import datetime
 import itertools
 import random

@@ -1,4 +1,4 @@
-"""P65, D25: a lasting view whose day begins in a skipped hour keeps all its rows through a rolling upgrade, and has one
+"""P65, D25: a lasting view whose day begins in a skipped hour keeps all its rows through an upgrade, and has one
 group for each day whose rows expire afterwards.
 
 EARLIER names the binary of bb7305f1. CONTROL=1 asks for days that begin after that hour.
@@ -25,9 +25,9 @@ def _():
 
         expire(2020)
         use(THIS)
-        for year, node in enumerate(["n0", "n1", "n2"], 2021):
-            c.kill(node)
-            c.start(node)
+        for year, nodes in enumerate([c.nodes, ["n1"], ["n2"]], 2021):
+            c.kill(*nodes)
+            c.start(*nodes)
             assert c.healthy()
             expire(year)
         assert until(lambda: c.call("POST", "/v1/cluster/finalize")[0] == 200, 60)

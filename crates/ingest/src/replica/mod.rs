@@ -125,7 +125,7 @@ impl Replica {
         compiler: PredicateCompiler,
     ) -> Arc<Self> {
         let (ledger, versions) = (follower.clone(), net.watch_versions());
-        store.follow_version(move || versions.borrow().usable());
+        store.follow_version(move || versions.borrow().in_use());
         store.verify_by(Box::new(move |table| ledger.catalog().tables.get(&table).cloned()));
         peers::connect(&store, &net, &follower);
         let replica = Arc::new(Self {

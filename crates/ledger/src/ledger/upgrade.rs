@@ -75,7 +75,7 @@ impl Ledger {
 
 impl Node {
     /// What a leader puts before some commands if the ledger is at an earlier version than the nodes use, since
-    /// it has forgotten a `finalize` or is of version 10. The nodes cannot go back, and under the earlier version a
+    /// it has forgotten a `finalize` or is older than they support. The nodes cannot go back, and under the earlier version a
     /// replica that restarts would lose the effects of newer commands.
     pub fn finalize_again(&self, commands: &[Command]) -> Result<Vec<Command>> {
         if self.state(|state| state.membership.version.active.is_none()) {
@@ -84,8 +84,11 @@ impl Node {
             ));
         }
         let Versions { supported, active } = self.cluster.net.versions();
-        let used =
-            commands.iter().map(Command::since).chain(active).fold(supported.oldest, Ord::max);
+        // Only nodes of this release talk in such a cluster. It skips the versions in between, since a rule that
+        // the release before lacks must tell that its tokens are older than version 12.
+        let is_left_behind = active.is_some_and(|it| it < supported.oldest);
+        let least = if is_left_behind { supported.newest } else { supported.oldest };
+        let used = commands.iter().map(Command::since).chain(active).fold(least, Ord::max);
         let changes = self.state(|state| {
             state
                 .membership

@@ -31,6 +31,12 @@ impl Tokens {
         }
     }
 
+    /// Before version 12 a name such as `raw.*` stood for no schema, so those tokens must not gain one.
+    pub(super) fn forget_whole_schemas(&mut self) {
+        let tokens = Arc::make_mut(&mut self.by_hash).values_mut();
+        tokens.for_each(|token| token.rights.forget_whole_schemas());
+    }
+
     fn add(&mut self, hash: TokenHash, token: Token) -> Result<()> {
         let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
         let name = &token.name;

@@ -147,20 +147,29 @@ async fn a_ledger_that_has_forgotten_a_finalize_takes_the_version_of_its_nodes()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_ledger_of_version_10_takes_version_11_once_its_nodes_run_this_release() {
+async fn a_ledger_of_version_10_takes_this_version_once_its_nodes_run_this_release() {
+    upgrade_together_from(Version::FIRST).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_of_version_11_and_its_tokens_gain_no_schema() {
+    upgrade_together_from(Version::V11).await;
+}
+
+async fn upgrade_together_from(former: Version) {
     let members = Vec::from_iter((0..3).map(|i| member(i, 3)));
     let mut cluster = Cluster::unfounded(3, members.clone(), |_| {}).await;
     for node in 0..3 {
-        cluster
-            .releases
-            .insert(node, VersionRange { oldest: Version::FIRST, newest: Version::FIRST });
+        cluster.releases.insert(node, VersionRange { oldest: Version::FIRST, newest: former });
         cluster.restart(node).await;
     }
     soon(cluster.ledger(0).init(members)).await.unwrap();
     soon(cluster.ledger(0).transact(Step::Declare(Declaration::CreateSchema("s".into())).into()))
         .await
         .unwrap();
-    assert_eq!(cluster.ledger(0).version().active, Some(Version::FIRST));
+    let rights = Rights::new(&[Right::Read], Some(["s.*".into(), "t".into()].into())).unwrap();
+    soon(cluster.ledger(0).add_token([7; 32], Token { name: "ann".into(), rights })).await.unwrap();
+    assert_eq!(cluster.ledger(0).version().active, Some(former));
 
     (0..3).for_each(|node| cluster.kill(node));
     cluster.releases.clear();
@@ -169,7 +178,9 @@ async fn a_ledger_of_version_10_takes_version_11_once_its_nodes_run_this_release
     }
     cluster.settle().await;
     soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
-    assert_eq!(cluster.ledger(0).version().active, Some(Version::V11));
+    assert_eq!(cluster.ledger(0).version().active, Some(THIS));
+    let rights = cluster.ledger(0).tokens()[&[7; 32]].rights.clone();
+    assert!(rights.reaches("t") && !rights.reaches("s.pay"));
     tokio::time::sleep(ms(5000)).await;
     let version = cluster.ledger(0).version();
     assert!(ids([0, 1, 2]).into_iter().all(|node| version.newest_of(node) == Some(THIS)));

@@ -42,6 +42,7 @@ async fn messages_of_every_size_arrive_whole_and_unmixed() {
 #[tokio::test]
 async fn so_they_do_at_a_node_of_version_11() {
     let (a, b) = pair().await;
+    a.net.set_supported(VersionRange { oldest: Version::V11, ..VersionRange::SUPPORTED });
     b.net.set_supported(VersionRange { oldest: Version::FIRST, newest: Version::V11 });
     assert_every_size_arrives(&a).await;
     repeat_echo(&a.net).await;

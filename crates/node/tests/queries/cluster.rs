@@ -27,6 +27,8 @@ use tallyfold_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many nodes vote and are gateways. All are workers.
+/// These nodes can stay at version 11, so that tests can store what it stored.
+const SINCE_V11: VersionRange = VersionRange { oldest: Version::V11, ..VersionRange::SUPPORTED };
 const GATEWAYS: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -59,7 +61,7 @@ impl Setup {
     ) -> (Node, Net) {
         let (member, host) = (self.member(id), Host::new(machine.clone()));
         let net = wires.attach(&member, host.clone());
-        net.set_supported(VersionRange { newest, ..VersionRange::SUPPORTED });
+        net.set_supported(VersionRange { newest, ..SINCE_V11 });
         let seeds = (0..GATEWAYS.min(self.nodes)).map(|id| self.member(id).peer).collect();
         let mut config = Config::new(member, seeds, Storage::Plain);
         // So that whatever is read from a disk is read for a query or a rollup.
@@ -214,7 +216,7 @@ impl Cluster {
         for node in &nodes {
             timeout(PATIENCE, node.ready()).await.expect("a node never joins").unwrap();
         }
-        nets.iter().for_each(|net| net.set_supported(VersionRange::SUPPORTED));
+        nets.iter().for_each(|net| net.set_supported(SINCE_V11));
         let fronts = nodes.iter().filter_map(|node| node.front().ok()).cloned().collect();
         let ledger = nodes[0].ledger().unwrap().clone();
         let stores = nodes.iter().map(|node| node.store().unwrap().clone()).collect();

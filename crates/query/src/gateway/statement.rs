@@ -461,8 +461,6 @@ impl Shared {
 
     /// The clock by which a request's fragments are planned.
     pub(super) fn clock_at(&self, now_micros: i64, request: &QueryRequest) -> Clock {
-        let versions = self.net.versions();
-        let version = versions.active.unwrap_or(versions.supported.oldest);
-        request.clock(now_micros).under(version)
+        request.clock(now_micros).under(self.net.versions().in_use())
     }
 }

@@ -36,9 +36,9 @@ pub async fn touches(
 }
 
 pub async fn write_part(State(app): Shared, request: Request) -> Reply<Json<PartReply>> {
-    let command = request.headers().get(Client::RELEASE_HEADER).map_or(Version::FIRST, |named| {
-        named.to_str().ok().and_then(|it| it.parse().ok()).map_or(Version::V11, Version)
-    });
+    let named = request.headers().get(Client::RELEASE_HEADER);
+    let command =
+        named.and_then(|it| it.to_str().ok()?.parse().ok()).map_or(Version::FIRST, Version);
     let (backups, request) = (&app.node.front()?.backups, app.uploads.json(request).await?);
     within(TIMEOUT, Error::NO_LEDGER, backups.require_known_to(command)).await?;
     let writing = backups.write_part(request);

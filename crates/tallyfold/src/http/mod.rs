@@ -180,6 +180,12 @@ pub fn router(
     })
 }
 
+/// Whether a command has sent them that names its release, as 0.5 did, and not a version of the protocol.
+fn is_of_dropped_release(headers: &axum::http::HeaderMap) -> bool {
+    let named = headers.get(tallyfold_client::Client::RELEASE_HEADER);
+    named.is_some_and(|it| it.as_bytes().contains(&b'.'))
+}
+
 /// Surrounds every request: lets it in or not, gives each error the one form, and counts the outcome.
 async fn attend(State(app): Shared, mut request: Request, next: Next) -> Response {
     let (began, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
@@ -190,6 +196,11 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
         let table = parameters.iter().flatten().find(|&(name, _)| name == "table");
         let table = table.map(|(_, table)| table);
         let rights = match access::admit(&app, &method, route, table, request.headers()).await {
+            Ok(_) if is_of_dropped_release(request.headers()) => {
+                let advice = "this `tallyfold` command is of release 0.5, which cannot be used with these nodes: upgrade it";
+                let why = Failure::new(Code::Unsupported, advice);
+                return body::decline(request, why).await.into_response();
+            }
             Ok(_) if has_unknown_parameters(&method, route, uri.query()) => {
                 let why =
                     Failure::new(Code::BadRequest, format!("{method} {route} takes no parameters"));

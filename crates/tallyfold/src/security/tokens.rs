@@ -102,7 +102,9 @@ pub struct DescribedToken {
 
 impl From<&Token> for DescribedToken {
     fn from(Token { name, rights }: &Token) -> Self {
-        let tables = rights.scope().map(|scope| BTreeSet::clone(scope));
+        // Version 11 stored that name as any other, and it reaches nothing.
+        let tables =
+            rights.scope().map(|it| it.iter().filter(|it| *it != ALL_TABLES).cloned().collect());
         let tables = tables.or_else(|| rights.schemas().map(|_| [ALL_TABLES.into()].into()));
         let Limits { expires_micros, priority, max_concurrent, max_time_ms, max_bytes_moved } =
             rights.limits();
@@ -159,8 +161,11 @@ impl DescribedToken {
     /// Its fields, with tabs between them. Each limit is `name=value`.
     fn line(&self) -> String {
         let rights = Vec::from_iter(self.rights.iter().map(Right::to_string)).join(",");
-        let tables = self.tables.clone().filter(|it| !it.is_empty());
-        let tables = tables.map(|tables| Vec::from_iter(tables).join(","));
+        let tables = self.tables.clone().filter(|it| !it.is_empty() || self.schemas.is_none());
+        let tables = tables.map(|tables| match tables.is_empty() {
+            true => "(no tables)".into(),
+            false => Vec::from_iter(tables).join(","),
+        });
         let schemas =
             self.schemas.clone().map(|it| format!("schemas={}", Vec::from_iter(it).join(",")));
         let all = json!(self);

@@ -9,7 +9,7 @@ use std::{
 use nix::sys::signal::Signal;
 use tallyfold_model::VersionRange;
 
-use crate::harness::{Cluster, eventually, is_listening, refusal, signal, text};
+use crate::harness::{Cluster, eventually, is_listening, raw, refusal, signal, text};
 
 #[tokio::test]
 async fn finalizing_is_safe_to_repeat_and_a_folder_of_a_later_version_is_refused() {
@@ -47,4 +47,16 @@ async fn a_connection_that_is_open_when_the_port_closes_is_answered_and_told_to_
     let mut reply = String::new();
     idle.read_to_string(&mut reply).unwrap();
     assert!(reply.starts_with("HTTP/1.1 200") && reply.contains("connection: close"), "{reply}");
+}
+
+#[tokio::test]
+async fn a_command_of_a_dropped_release_is_refused() {
+    let cluster = Cluster::start(1);
+    for (release, expected) in [("0.5.0", 400), ("12", 200)] {
+        let head = "POST /v1/backup/hold-erasure HTTP/1.1\r\nhost: localhost\r\nconnection: close";
+        let request =
+            format!("{head}\r\ntallyfold-release: {release}\r\ncontent-length: 0\r\n\r\n");
+        let (status, reply) = raw(cluster.node(0).http, &request, false);
+        assert_eq!((status, reply.to_string().contains("upgrade it")), (expected, expected != 200));
+    }
 }

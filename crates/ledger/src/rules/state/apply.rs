@@ -227,7 +227,12 @@ impl State {
             Change::Membership(change) => {
                 let (was_extended, had_keyed_floors) =
                     (self.is_extended(), self.has_keyed_floors());
+                let had_whole_schemas = self.membership.version.has(Version::V12);
                 self.membership.apply(at, change)?;
+                // The release that activated version 12 gave such names their wider meaning, and its logs keep that.
+                if !had_whole_schemas && self.membership.version.has(Version::V13) {
+                    self.tokens.forget_whole_schemas();
+                }
                 if self.is_extended() && !was_extended {
                     self.extend(at);
                 }
