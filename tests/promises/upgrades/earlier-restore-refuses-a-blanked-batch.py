@@ -1,8 +1,8 @@
-"""P4, P54, D81: before `finalize`, a keyed table with a widened column is backed up, and bb7305f1 restores that. A replay
+"""P4, P54, D81: after the upgrade, a keyed table with a widened column is backed up. bb7305f1 refuses that, and this release restores it. A replay
 is a duplicate. CONTROL=1 widens nothing."""
 import subprocess
 
-from _releases import CONTROL, EARLIER, THIS, use
+from _releases import CONTROL, EARLIER, THIS, upgrade, use
 from lab import Cluster, case, demand
 
 
@@ -18,7 +18,14 @@ def _():
         use(THIS)
         c.start("n0")
         assert c.healthy()
-        for binary, words, cluster in (THIS, ["backup", "--to"], c), (EARLIER, ["restore", "--from"], spare):
-            subprocess.run([binary, *words, c.folder / "nightly", "--url", cluster.nodes["n0"]["http"]], check=True, capture_output=True)
+
+        def tool(binary, cluster, *words):
+            return subprocess.run([binary, *words, c.folder / "nightly", "--url", cluster.nodes["n0"]["http"]], capture_output=True, text=True)
+
+        tool(THIS, c, "backup", "--to").check_returncode()
+        earlier = tool(EARLIER, spare, "restore", "--from")
+        demand(earlier.returncode and "format 6" in earlier.stderr, f"the earlier restore says: {earlier.stderr}")
+        upgrade(spare)
+        tool(THIS, spare, "restore", "--from").check_returncode()
         status, reply = spare.call("PUT", "/v1/tables/t/batches/p/1", "meter,wh\n1,10\n", content_type="text/csv")
         demand(status == 200 and reply["duplicate"], f"the replay of a batch of the snapshot gets {status} {reply}")

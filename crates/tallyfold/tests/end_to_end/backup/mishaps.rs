@@ -503,7 +503,9 @@ async fn a_restore_changes_nothing_through_a_gateway_of_an_earlier_release() {
         [("something_else\":11", "runs an earlier release"), ("active_version\":10", "finalize")]
     {
         let url = forging_relay(cluster.node(0).http, move |_, reply| {
-            *reply = text(reply).replace("active_version\":12", forged).into();
+            let active =
+                format!("active_version\":{}", tallyfold_model::VersionRange::SUPPORTED.newest.0);
+            *reply = text(reply).replace(&active, forged).into();
             true
         });
         let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
@@ -560,7 +562,7 @@ async fn a_backup_begins_anew_if_the_cluster_forgets_its_snapshot() {
 }
 
 #[tokio::test]
-async fn a_command_of_the_release_before_gets_no_part_of_a_backup_that_needs_this_one() {
+async fn only_a_command_of_a_supported_release_gets_a_part_of_a_backup() {
     let (cluster, folder) = small(1, &[]).await;
     let inventory = cluster.client(0).get("/v1/backup").await.unwrap();
     let inventory: Inventory = serde_json::from_slice(&inventory).unwrap();
@@ -586,9 +588,9 @@ async fn a_command_of_the_release_before_gets_no_part_of_a_backup_that_needs_thi
         status == 400
     };
     let [of_version_10, of_version_11] = ["", "tallyfold-release: 0.1.0\r\n"];
-    assert!(is_refused(of_version_10) && !is_refused(of_version_11));
+    assert!(is_refused(of_version_10) && is_refused(of_version_11));
     back_up(&cluster, folder.path());
-    assert!(spells_out(folder.path(), "\"format\": 5"));
+    assert!(spells_out(folder.path(), "\"format\": 6"));
 
     cluster.ask("CREATE TABLE keyed (day DATE PRIMARY KEY) WITH (time_column = 'day')").await;
     cluster.ask("INSERT INTO keyed VALUES ('2020-01-01')").await;
@@ -596,9 +598,7 @@ async fn a_command_of_the_release_before_gets_no_part_of_a_backup_that_needs_thi
     let expiry = async { while cluster.ask("SELECT count(*) FROM keyed").await.rows != [[0]] {} };
     tokio::time::timeout(std::time::Duration::from_secs(60), expiry).await.unwrap();
     cluster.ask("ALTER TABLE keyed SET (retention = 'forever')").await;
-    assert!(is_refused(of_version_11));
-    back_up(&cluster, folder.path());
-    assert!(spells_out(folder.path(), "\"format\": 6"));
+    assert!(!is_refused("tallyfold-release: 12\r\n"));
 
     // It must ask for a part even if no table has a batch.
     cluster.ask("DROP TABLE t PURGE").await;
