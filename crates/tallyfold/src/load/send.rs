@@ -16,7 +16,7 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{
     Loader, MOST_JOBS,
-    cutter::Cutter,
+    cutter::{Cutter, MOST_ROWS},
     half_line::{Half, Moved},
     identity::{Record, Source, Span, changed, in_doubt},
     key_order::{InFlight, Keys, key_columns},
@@ -195,14 +195,15 @@ impl<'a> Load<'a> {
         let sound = batches.take_while(|batch| ready(!replace(&mut failed, batch.is_err())));
         // Until an irregular end is saved, another run may save a batch that reaches over it. The first
         // new batch is the one that meets whatever such a run has saved since the listing.
-        // A lasting view may refuse a row, after which nothing must be saved. So all that follows any of
-        // these waits for it.
+        // A lasting view may refuse a row, and the ledger a given-up batch, after which nothing must be saved.
+        // So all that follows any of these waits for it.
         let (mut awaited, mut has_sent_new) = (None, false);
         let mut in_flight = self.loader.table.key.as_ref().map(|_| InFlight::new(self.loader.jobs));
         let sending = sound.map(|batch| {
             let new = batch.as_ref().ok().filter(|it| self.span_of(it).is_none());
             let must_be_awaited = self.loader.table.has_lasting_view && new.is_some()
-                || new.is_some_and(|it| !replace(&mut has_sent_new, true) || !it.has_regular_end);
+                || new.is_some_and(|it| !replace(&mut has_sent_new, true) || !it.has_regular_end)
+                || new.is_some_and(|it| self.is_given_up(it));
             let (is_saved, saving) = oneshot::channel();
             let saving = saving.shared();
             let keys = batch.as_ref().map_or_else(|_| Keys::default(), |it| it.keys.clone());
@@ -368,12 +369,10 @@ impl<'a> Load<'a> {
                 self.tally(&self.expired_rows, count);
             }
             // It may be refused for good, which must not keep the file's other rows out.
-            Err(failure)
-                if is_refusal(&failure, Code::Conflict)
-                    && known.is_none()
-                    && self.loader.given_up.as_ref().is_some_and(|it| it.has(&batch)) =>
-            {
-                self.refused.borrow_mut().push(format!("{place} cannot be saved again: {failure}"));
+            Err(failure) if is_refusal(&failure, Code::Conflict) && self.is_given_up(ready) => {
+                let refusal = format!("{place} cannot be saved again: {failure}");
+                ensure!(self.has_its_first_end(ready), refusal);
+                self.refused.borrow_mut().push(refusal);
             }
             Err(failure) if is_refusal(&failure, Code::Conflict) => {
                 ensure!(
@@ -404,6 +403,31 @@ impl<'a> Load<'a> {
             it.former_retention.is_some_and(was_too_short)
                 && rows.end <= self.known.rows_reached_by(it.snapshot.0)
         })
+    }
+
+    fn is_given_up(&self, ready: &Ready) -> bool {
+        self.span_of(ready).is_none()
+            && self
+                .loader
+                .given_up
+                .as_ref()
+                .is_some_and(|it| it.has(&self.identity_of(&ready.batch)))
+    }
+
+    /// Whether a given-up batch surely reached no further when it was first saved. Otherwise the rest of it would
+    /// follow under a free identity, and could bring removed rows back.
+    fn has_its_first_end(&self, ready: &Ready) -> bool {
+        let (Some(lost), rows) = (&self.loader.given_up, &ready.batch.rows) else { return false };
+        let begins_batch =
+            |at| self.known.spans.contains_key(&at) || lost.has(&self.source.batch(at));
+        let is_edge = |at| {
+            begins_batch(at) || self.known.cuts.contains(&at) || lost.has(&self.source.cut(at))
+        };
+        // A regular end moves when the table gains columns, and a refused run leaves its marks too.
+        begins_batch(rows.end)
+            || !ready.has_regular_end
+                && is_edge(rows.end)
+                && !(rows.end + 1..=rows.start + MOST_ROWS as u64).any(is_edge)
     }
 
     /// That of a batch which the table does not list.
