@@ -9,16 +9,27 @@
 //! - `joins::row_functions` moves them below a lateral subquery;
 //! - `joins::preaggregation` moves keys and measures there.
 //!
+//! A view that may itself fail on such a row [admits nothing](with_opaque_columns).
+//!
 //! Below the mark, the view's own columns and measures stay above its conditions too, unless they are
 //! [leakproof](is_leakproof). `cut` moves nothing else below a `HAVING` there. `state_tables::groups` would make one
 //! aggregate of a view and its reader's steps, so it stops at the mark.
 
 use std::{collections::HashSet, ops::ControlFlow};
 
+use arrow::datatypes::DataType;
 use datafusion::{
-    common::{Column, TableReference, tree_node::TreeNode},
+    common::{
+        Column, DFSchema, ScalarValue, TableReference,
+        tree_node::{
+            Transformed, TransformedResult, TreeNode,
+            TreeNodeRecursion::{Continue, Jump, Stop},
+        },
+    },
     error::Result,
-    logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, SubqueryAlias},
+    logical_expr::{
+        BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, SubqueryAlias, utils::merge_schema,
+    },
     sql::sqlparser::ast,
 };
 
@@ -26,7 +37,9 @@ use crate::{
     error::unsupported,
     joins::columns_of,
     listed::Listed,
+    scalar,
     syntax::{name_of, parts_of},
+    typing::renamed,
     walk::WalkMut,
 };
 
@@ -35,6 +48,8 @@ pub const CURRENT_USER: &str = "current_user";
 pub(crate) const OPTION: &str = "security_barrier";
 /// No query can write this alias.
 const MARK: &str = "\0barrier";
+/// This function changes no value, and typing leaves no other call of it.
+const OPAQUE: &str = "relabel";
 
 pub(crate) fn marked(view: LogicalPlan) -> Result<LogicalPlan> {
     SubqueryAlias::try_new(view.into(), TableReference::bare(MARK)).map(LogicalPlan::SubqueryAlias)
@@ -85,6 +100,70 @@ fn fallible_columns(plan: &LogicalPlan) -> HashSet<Column> {
         Filter(_) | Join(_) | Sort(_) | Window(_) => inputs.flat_map(fallible_columns).collect(),
         // Any other step works its columns out for all its rows, whatever is asked of them.
         _ => HashSet::new(),
+    }
+}
+
+/// Hides the columns of each view that may fail on a row that it leaves out, behind a call that no rewrite and no zone
+/// map sees through. If a reader's condition could spare the view that row, its failure would say what the row holds.
+pub(crate) fn with_opaque_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let is_exposed = |step: &LogicalPlan| is_barrier(step) && may_fail_on_others(step);
+    if plan.apply_with_subqueries(|it| Ok(if is_exposed(it) { Stop } else { Continue }))? != Stop {
+        return Ok(plan);
+    }
+    let hide = |view: LogicalPlan| {
+        let schema = view.schema().clone();
+        let opaque = |column: Expr| {
+            let same_type = ScalarValue::try_from(column.get_type(&schema)?)?;
+            Ok(scalar::call(OPAQUE, vec![column, Expr::Literal(same_type, None)]))
+        };
+        let columns = columns_of(&schema).into_iter().map(opaque).collect::<Result<_>>()?;
+        renamed(columns, view.into(), &schema).map(Transformed::yes)
+    };
+    let step = |it| if is_exposed(&it) { it.map_children(hide) } else { Ok(Transformed::no(it)) };
+    plan.transform_up_with_subqueries(step).data()
+}
+
+/// Whether a condition reads such a column. A scan must then test it row by row, after all earlier ones.
+pub fn reads_opaque_column(condition: &Expr) -> bool {
+    let is_opaque = |it: &Expr| matches!(it, Expr::ScalarFunction(call) if call.name() == OPAQUE);
+    condition.exists(|node| Ok(is_opaque(node))).unwrap_or(true)
+}
+
+fn may_fail_on_others(view: &LogicalPlan) -> bool {
+    let may_fail = |step: &LogicalPlan| {
+        let schema = merge_schema(&step.inputs());
+        let has_failure = |expr: &Expr| expr.exists(|node| Ok(can_fail(node, &schema)));
+        step.expressions().iter().any(|expr| has_failure(expr).unwrap_or(true))
+    };
+    let stop_if = |is_found| Ok(if is_found { Stop } else { Continue });
+    let walk = view.apply(|step| match step {
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
+            let is_found = step.apply_with_subqueries(|it| stop_if(may_fail(it)))? == Stop;
+            Ok(if is_found { Stop } else { Jump })
+        }
+        _ => Ok(Continue),
+    });
+    !matches!(walk, Ok(Continue | Jump))
+}
+
+/// Whether a stored value can make an operation of a view's own fail. Unlike a reader, its author chooses no constant
+/// to that end, so texts, tests, arithmetic on times and wider types are taken to be safe.
+fn can_fail(node: &Expr, schema: &DFSchema) -> bool {
+    let call = match node {
+        Expr::BinaryExpr(BinaryExpr { op, .. }) => return op.is_numerical_operators(),
+        Expr::ScalarFunction(call) => call,
+        _ => return false,
+    };
+    let variables = call.args.iter().filter(|it| it.as_literal().is_none());
+    let given: Result<Vec<_>> = variables.map(|it| it.get_type(schema)).collect();
+    let (Ok(given), Ok(result)) = (given, node.get_type(schema)) else { return true };
+    let is_narrower =
+        |it: &DataType| it.primitive_width().is_some_and(|it| Some(it) < result.primitive_width());
+    match result {
+        DataType::Utf8 => false,
+        _ if result.is_temporal() => given.contains(&DataType::Utf8),
+        _ if call.name() == "cast" => !given.iter().all(is_narrower),
+        _ => result != DataType::Boolean,
     }
 }
 

@@ -106,7 +106,7 @@ mod write;
 pub use absence::Absence;
 pub use accuracy::{Accuracy, Caveat};
 pub use aggregate::statistic_of;
-pub use barrier::CURRENT_USER;
+pub use barrier::{CURRENT_USER, reads_opaque_column};
 pub use bindings::FormerColumns;
 pub use clock::Clock;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};

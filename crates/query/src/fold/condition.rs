@@ -15,7 +15,9 @@ use tallyfold_codec::{
     Best, Codes, Condition, Evaluated, Expression, hash_of_integer, hash_of_text,
 };
 use tallyfold_model::Result;
-use tallyfold_sql::{ExpressionParts, Planner, affine_columns, looked_up_bytes};
+use tallyfold_sql::{
+    ExpressionParts, Planner, affine_columns, looked_up_bytes, reads_opaque_column,
+};
 
 use super::Selection;
 use crate::{error::OrModelError, grain::Grain, region::comparison};
@@ -45,7 +47,7 @@ fn computed(
     let selection = Selection::compile(planner, table, &[], slice::from_ref(expr))?;
     let expression =
         Expression::coded(selection.reads.clone(), applying(selection, cast_to.clone()));
-    if expr.is_volatile() {
+    if expr.is_volatile() || cast_to.is_some() && reads_opaque_column(expr) {
         return Ok(expression.volatile());
     }
     let expression = expression.affine_in(affine_columns(expr, table));

@@ -89,7 +89,7 @@ pub(crate) fn typed_with_kinds(
         let fields = plan.schema().fields().iter();
         let types = fields.map(|field| crate::types::canonical(field.data_type())).collect();
         let plan = crate::fill::with_fills(erase::erase(numeric::shown(plan)?)?)?;
-        Ok((crate::joins::without_laterals(plan)?, types))
+        Ok((crate::joins::without_laterals(crate::barrier::with_opaque_columns(plan)?)?, types))
     };
     let pass = Pass {
         shared_time: TIMESTAMP,

@@ -170,7 +170,7 @@ async fn no_column_of_a_view_is_computed_on_the_rows_of_another() {
 }
 
 #[tokio::test]
-async fn a_view_that_fails_on_the_row_of_another_quotes_none_of_it() {
+async fn a_view_that_fails_on_the_row_of_another_tells_nothing_of_it() {
     let cluster = cluster(1).await;
     let s1 = supplier(&cluster, "s1");
     let joined = format!("JOIN periods p ON {IN_FORCE}");
@@ -182,14 +182,30 @@ async fn a_view_that_fails_on_the_row_of_another_quotes_none_of_it() {
         format!(
             "r.meter FROM (SELECT meter, ts, max(EXPR) AS x FROM readings GROUP BY 1, 2) r {joined} WHERE x > 0"
         ),
+        "meter FROM readings GROUP BY 1 HAVING max(EXPR) > 0 AND min(supplier) = current_user"
+            .into(),
     ];
-    let values = ["note::INT", "length(to_date(note, 'DD')::TEXT)", "(kwh || '000')::SMALLINT"];
+    let values = [
+        "note::INT",
+        "length(to_date(note, 'DD')::TEXT)",
+        "(kwh * 1000)::SMALLINT",
+        "kwh * 100000000",
+    ];
     for (view, value) in views.iter().flat_map(|view| values.map(|it| (view, it))) {
         let select = view.replace("EXPR", value);
         let create = "CREATE OR REPLACE VIEW parsed WITH (security_barrier) AS SELECT";
         cluster.ask(&format!("{create} {select}")).await;
-        let told = refusal(s1.ask(&QueryRequest::new("SELECT * FROM parsed")).await).message;
-        assert!(!told.contains("secret") && !told.contains("77"), "{select}: {told}");
+        for guess in [
+            "",
+            "WHERE meter = 2",
+            "WHERE meter = 3",
+            "JOIN (VALUES (3)) AS k (meter) USING (meter)",
+        ] {
+            let answer = s1.ask(&QueryRequest::new(format!("SELECT * FROM parsed {guess}"))).await;
+            let told = answer.map(|it| it.rows).map_err(|it| it.to_string());
+            let is_silent = |it: &String| !it.contains("secret") && !it.contains("77");
+            assert!(told.as_ref().is_err_and(is_silent), "{select}, {guess}: {told:?}");
+        }
     }
 }
 
