@@ -23,6 +23,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [statuses-in-memory](statuses-in-memory.md) | A replica keeps each shard's recent records in memory, and queries share one list of statuses. | Yes |
 | [reads-before-the-entry](reads-before-the-entry.md) | A read gets the snapshot before its tick's entry, so a refresh serves two ticks. | Yes |
 | [catching-up-by-files](catching-up-by-files.md) | A replica that is behind the log borrows a near one's files, which the leader approves. | Yes |
+| [audits](audits.md) | A replica is whole only once its batches agree with the ledger's count and digest. | Yes |
 | [what-the-ledger-deletes](what-the-ledger-deletes.md) | It lists each place where the ledger deletes, with the evidence that it needs. | A record |
 
 ## Saving and placement
@@ -93,6 +94,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [corrections-ahead](corrections-ahead.md) | The usual corrections need no election, an asked replica finds their old rows before the commit, and scans hold no lock that a refresh needs. | Yes |
 | [patches](patches.md) | Scans cache each tile's losers and true totals, blocks follow the key, and a new stray opens only its group. | Yes |
 | [keys-at-the-full-scale](keys-at-the-full-scale.md) | `corrected` counts at the full scale for two minutes. It misses its marks on bytes, cores and recovery. | A record |
+| [where-the-time-goes](where-the-time-goes.md) | On 21 machines in three sites, with all its scans and for twenty minutes, the main job does not count. | A record |
 | [look-ups-of-owners](look-ups-of-owners.md) | A worker's look-up of owners waits for no feed, and probes only for new keys. | Yes |
 | [parts-ahead](parts-ahead.md) | A batch is routed on arrival, and its small parts leave before its beat. Commits are compact, and new identities read no index. | Yes |
 | [flat-profile](flat-profile.md) | A first load models no copy that travels as a delta, and claims keys before the window. The steady state has no large step left. | Yes |
