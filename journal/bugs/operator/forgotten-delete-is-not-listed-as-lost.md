@@ -8,4 +8,4 @@
 
 **Fix.** It leaves out the copies whose last deletion the ledger has forgotten, so those are listed and nothing has to be moved. It reads no more than before. A copy that was trimmed in the log, or before version 11, is still not told apart, so the runbook keeps the step as a last resort.
 
-**Test.** The case.
+**Test.** The case. The story `a_batch_that_an_unfinished_and_forgotten_erasure_has_trimmed_is_not_taken_back` demanded the empty list, and now gives the batch up while its remains are still set aside.

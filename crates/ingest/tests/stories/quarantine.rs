@@ -271,11 +271,7 @@ async fn a_batch_that_an_unfinished_and_forgotten_erasure_has_trimmed_is_not_tak
     start_outsider(&mut cluster, disk).await;
     assert_eq!(rows_taken_back(&cluster).await, None);
 
-    // It is given up only once the operator has taken away what is left of it.
-    assert_eq!(lost_batches(&cluster).await.unwrap(), 0);
-    let machine = cluster.kill(OUTSIDER);
-    cluster.start(OUTSIDER, machine).await;
-    seconds(20).await;
+    // Just that batch is lost, although the outsider keeps what is left of it.
     cluster.controller(0).give_up("t", 1).await.unwrap();
     assert_come_back(&cluster, 1..BATCHES).await;
 }
