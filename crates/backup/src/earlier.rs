@@ -100,10 +100,12 @@ impl Destination {
         }
         // Earlier backups may have shared these with one whose manifest has been moved away.
         if !unlisted.is_subset(&dropped) {
-            let (needed, _) = self.files_of(&Vec::from_iter(&self.earlier().await?)).await?;
-            dropped.extend(
-                unlisted.iter().filter(|it| needed.contains(&self.earlier_path(it))).cloned(),
-            );
+            let (needed, are_sound) =
+                self.files_of(&Vec::from_iter(&self.earlier().await?)).await?;
+            let there = self.earlier_files().await?;
+            let is_lacking =
+                |it: Path| (needed.contains(&it) || !are_sound) && !there.contains(&it);
+            dropped.extend(unlisted.iter().filter(|it| is_lacking(self.earlier_path(it))).cloned());
         }
         let copies = stream::iter(dropped)
             .map(async |file| self.copy(&file, &self.earlier_path(&file)).await);
@@ -129,9 +131,7 @@ impl Destination {
             it.replaced.is_some_and(is_old) && !held_generations.contains(&it.generation)
         };
         // The files are listed first, since the next backup writes an earlier manifest before it copies any.
-        let tables = self.path(EARLIER_FOLDER).join(TABLES_FOLDER);
-        let files = self.objects_in(&tables).await?.into_iter().map(|it| it.location);
-        let mut unneeded = BTreeSet::from_iter(files.filter(|it| it.as_ref().ends_with(SUFFIX)));
+        let mut unneeded = self.earlier_files().await?;
         let mut leftovers =
             self.parts_on_disk(&format!("{EARLIER_FOLDER}/{TABLES_FOLDER}"), SUFFIX)?;
         let all = self.earlier().await?;
@@ -150,6 +150,15 @@ impl Destination {
         self.delete(&Vec::from_iter(unneeded)).await?;
         delete_from_disk(leftovers)?;
         self.delete(&Vec::from_iter(due.iter().map(|it| it.path.clone()))).await
+    }
+
+    async fn earlier_files(&self) -> Result<BTreeSet<Path>> {
+        let objects = self.objects_in(&self.path(EARLIER_FOLDER).join(TABLES_FOLDER)).await?;
+        Ok(objects
+            .into_iter()
+            .map(|it| it.location)
+            .filter(|it| it.as_ref().ends_with(SUFFIX))
+            .collect())
     }
 
     /// Where a file lies once the newest backup no longer lists it.

@@ -31,8 +31,10 @@ use crate::Relay;
 /// The least time between two rounds of audits.
 const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
-/// How long a peer's request waits for an audit, and a comparison for a manifest.
+/// How long a peer's request waits for an audit.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A manifest that turns out to be damaged must be fetched first.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// If the ledger is too far away to answer within a survey, an audit of at most this age stands for the next.
 const FRESH_FOR: Duration = Duration::from_secs(10);
 
@@ -101,18 +103,25 @@ impl Replica {
     }
 
     /// Whether a shard holds the ledger's very batches through a snapshot. It waits a little for an audit.
-    pub(super) async fn is_whole(&self, shard: Shard, through: Snapshot) -> bool {
+    async fn is_whole(&self, shard: Shard, through: Snapshot) -> bool {
         let is_held = || through <= self.store.followed(shard);
-        let is_compared = || {
-            !self.has_audits()
-                || self.agrees(shard, through) && through <= self.store.audited(shard).compared
-        };
+        let is_compared =
+            || self.agrees(shard, through) && through <= self.store.audited(shard).compared;
         let deadline = Instant::now() + PATIENCE;
         while is_held() && !is_compared() && Instant::now() < deadline {
             self.audits.want();
             sleep(PAUSE).await;
         }
         is_held() && is_compared()
+    }
+
+    /// Fails unless all that a shard has worked out so far is known to have passed no batch by, as it must be before
+    /// another replica takes it. Nothing is known so before version 13.
+    pub(super) async fn require_audited(&self, shard: Shard) -> Result<()> {
+        match self.has_audits() && self.is_whole(shard, self.store.followed(shard)).await {
+            true => Ok(()),
+            false => Err(Error::unavailable("it has yet to agree with the ledger")),
+        }
     }
 
     /// Whether any fenced copy is kept until the next audit.
@@ -155,7 +164,8 @@ impl Replica {
         }
         let mut outcome = Ok(());
         for ((partition, since, span), shards) in by_span {
-            let tallies = self.follower.tallies(partition, since, span).await?;
+            let tallies = self.follower.tallies(partition, since, span).await;
+            let Ok(tallies) = tallies.map_err(|error| outcome = Err(error)) else { continue };
             for (shard, auditor) in shards {
                 let tally = tallies.get(&shard.table).copied();
                 outcome = outcome.and(self.audit(shard, auditor, tally).await);
@@ -244,7 +254,7 @@ impl Replica {
         let mut span = Span { through: through.min(auditor.span.through), ..auditor.span };
         let table = self.table_as_stored(shard)?;
         let (end, mut recorded) = if span.after < sealed {
-            let manifest = timeout(PATIENCE, self.follower.replay(shard, span.after)).await;
+            let manifest = timeout(MANIFEST_TIMEOUT, self.follower.replay(shard, span.after)).await;
             let (epoch, entries) =
                 manifest.map_err(|_| Error::unavailable("it lacks a manifest"))??;
             (epoch.through, entries)

@@ -76,11 +76,7 @@ impl Replica {
             // A holder that has been cut off may have followed snapshots that the ledger has given out again.
             Relay::new(replica.net.clone(), replica.follower.clone()).catch_up().await?;
             let offer = replica.store.offer_marks(shard).await?;
-            // A list that has passed a batch by would count two versions of its keys.
-            match replica.is_whole(shard, replica.store.followed(shard)).await {
-                true => Ok(offer),
-                false => Err(Error::unavailable("it has yet to agree with the ledger")),
-            }
+            replica.require_audited(shard).await.map(|()| offer)
         });
         self.net.serve_with(self.store.clone(), |store, _, ReadMarks(shard, hash)| async move {
             store.read_marks(shard, hash).await
@@ -90,7 +86,7 @@ impl Replica {
     pub(super) fn start_shipping_marks(self: &Arc<Self>, shard: Shard) {
         let is_idle = !self.behind.lock().contains_key(&shard);
         if is_idle
-            && self.net.versions().has(Version::V12)
+            && self.has_audits()
             && self.store.has_fallen_behind(shard)
             && self.behind.lock().insert(shard, false).is_none()
         {

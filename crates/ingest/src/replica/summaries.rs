@@ -51,7 +51,11 @@ impl Replica {
         self.net.serve(move |_, ListSummaries(shard)| {
             let replica = replica.clone();
             let list = |blobs: Blobs| Ok(blobs.get(Blobs::MANIFEST).zip(Some(blobs.list()?)));
-            async move { replica.with_summaries(shard, list).await }
+            async move {
+                let listed = replica.with_summaries(shard, list).await?;
+                let is_audited = listed.is_some() && replica.require_audited(shard).await.is_ok();
+                Ok(listed.filter(|_| is_audited))
+            }
         });
         let replica = self.clone();
         self.net.serve(move |_, ReadSummary { shard, name }| {
@@ -78,7 +82,7 @@ impl Sweep<'_> {
         let Self { replica, shard, timeout, .. } = *self;
         let here = replica.with_summaries(shard, |blobs| blobs.list()).await?;
         let mut here = BTreeSet::from_iter(here);
-        if here.contains(Blobs::MANIFEST) {
+        if here.contains(Blobs::MANIFEST) || !replica.has_audits() {
             return Ok(());
         }
         for pass in 1..=MOST_PASSES {

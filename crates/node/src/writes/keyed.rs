@@ -218,6 +218,14 @@ impl Writer<'_> {
         part: &Part,
     ) -> Result<RecordBatch> {
         let Proposed { hashes, are_fresh, snapshot, .. } = proposed;
+        // It reads the transaction's rows beside committed ones, as a query does.
+        if !std::mem::replace(&mut self.has_checked_keys, true)
+            && self.sees_committed_rows()
+            && let Some(own_rows) = &self.request.own_rows
+        {
+            let (gateway, id) = (&self.front.gateway, self.table.id);
+            own_rows.require_same_keys(gateway, &self.request, id, *snapshot).await?;
+        }
         let (spec, memory) = (&self.table.spec, &self.front.sandboxed);
         let (fresh, taken): (Vec<_>, Vec<_>) = (0..hashes.len()).partition(|&row| are_fresh[row]);
         self.upserted.set(&proposed.fresh_hashes(), true, memory).await?;

@@ -53,6 +53,8 @@ pub(super) struct Writer<'a> {
     pub is_removed_by_where: bool,
     /// The keys that an `ON CONFLICT DO UPDATE` has written so far.
     pub upserted: KeyStates,
+    /// Whether it has checked that the keys of the transaction's earlier statements still have the rows they had.
+    pub has_checked_keys: bool,
     pub trace: Trace,
     count: u64,
     returned: HeldRows,
@@ -86,6 +88,7 @@ impl<'a> Writer<'a> {
             had_own_rows,
             is_removed_by_where: false,
             upserted,
+            has_checked_keys: false,
             trace: Trace::default(),
             count: 0,
             returned,

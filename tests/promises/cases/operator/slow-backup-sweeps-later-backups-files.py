@@ -62,6 +62,7 @@ def _():
         must(c, "restore", "--from", PLACE, "--check", "--snapshot", wanted)
         bucket.goes_on.set()
         code = slow.wait(90)
+        assert code == 0, "the slow backup has not come to its sweep"
         c.sql("DROP TABLE t PURGE")
         restored, why = tool(c, "restore", "--from", PLACE, "--snapshot", wanted)
         demand(restored == 0, f"the slow backup ends with {code}, and that of snapshot {wanted}, which came after it, is gone: {why}")

@@ -119,10 +119,10 @@ fn a_session_that_is_ended_after_its_commit_is_not_told_of_a_failure() {
     assert_eq!(operator.ask(&format!("SELECT pg_terminate_backend({pid})")), "T t C Z");
     let mut heard = Vec::new();
     client.socket.read_to_end(&mut heard).ok();
-    // A client that reads quickly gets the whole result first.
+    // A client that reads quickly gets the whole result first, and `ReadyForQuery`.
     let end = text(&heard[heard.len().saturating_sub(300)..]);
-    let before_tag = end.split("INSERT 0 1500").next().unwrap();
-    assert!(!before_tag.contains("57P01"), "{end:?}");
+    let before_ready = end.split("INSERT 0 1500\0Z").next().unwrap();
+    assert!(!before_ready.contains("57P01"), "{end:?}");
 }
 
 #[test]
