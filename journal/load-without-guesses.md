@@ -35,3 +35,12 @@ A file whose rows near the night all differ in their key now needs `--series`. A
 All 63 complete files in the order of their instants load without a flag, where 58 did.
 
 The source was to get shorter, and did not. The spool and the votes are gone, but the count for pipes and the new checks are about 580 lines more.
+
+## After an independent check
+
+"Only a complete night overrules the flag" was a wrong guess: one gap then gave the flag the whole night, and so flipped a backward file after all.
+Now the order holds wherever it settles the night, or one known series, and the flag counts the rest. The objection in the table stands, but it is the lesser harm:
+a grown file is refused as changed only if it shows that a saved hour was wrong, or a late row unsettles an hour that the count gives otherwise.
+A refusal at each disagreement would have stopped the same files, and also those that the order gets right.
+
+A pipe no longer takes its series from the key. A watch for keys like `(id, ts)` would have needed a step back, which hourly readings do not have.

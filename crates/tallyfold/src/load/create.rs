@@ -1,6 +1,6 @@
 //! Finding the table, or making one that fits a file.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tallyfold_client::QueryRequest;
 use tallyfold_model::{Column, ColumnType, DATABASE, TableSpec, name_in};
 use tallyfold_sql::{full_name, quoted, quoted_name};
@@ -39,20 +39,27 @@ pub async fn table(
     dialect: &dialect::Args,
     input: &mut Input,
 ) -> Result<KnownTable> {
-    let parts = parts_of(name);
-    let stored = match &parts[..] {
-        [table] => table.clone(),
+    let parts = parts_of(name, str::to_lowercase);
+    let stored_name = |parts: &[String]| match parts {
+        [table] => Some(table.clone()),
         [database @ .., schema, table] if database.is_empty() || database == [DATABASE] => {
-            name_in(schema, table)
+            Some(name_in(schema, table))
         }
-        _ => bail!("{name} is not in {DATABASE:?}, the only database"),
+        _ => None,
     };
-    // A shell takes the quotes from a name such as "Sales".
-    let as_written = Some(name).filter(|it| !it.contains(['.', '"'])).unwrap_or(&stored);
+    ensure!(stored_name(&parts).is_some(), "{name} is not in {DATABASE:?}, the only database");
+    // A shell takes the quotes from a name such as raw."Sales", so each part may be meant in its own case.
+    let written = parts_of(name, str::to_owned);
+    let spellings = (0..1 << parts.len()).filter_map(|folded: u32| {
+        let part =
+            |at: usize| if folded >> at & 1 == 1 { &parts[at] } else { &written[at] }.clone();
+        stored_name(&Vec::from_iter((0..parts.len()).map(part)))
+    });
+    let spellings = Vec::from_iter(spellings);
     let find = async || -> Result<_> {
         let tables = connection.tables().await?;
-        let named = |name: &str| tables.iter().find(|table| table.name == name);
-        named(as_written).or_else(|| named(&stored)).map(KnownTable::of).transpose()
+        let named = |name: &String| tables.iter().find(|table| table.name == *name);
+        spellings.iter().find_map(named).map(KnownTable::of).transpose()
     };
     if let Some(table) = find().await? {
         return Ok(table);
@@ -75,8 +82,8 @@ pub async fn table(
     Ok(table)
 }
 
-/// A name's parts as SQL reads them: between the points outside quotes, and in lower case unless quoted.
-fn parts_of(name: &str) -> Vec<String> {
+/// A name's parts as SQL reads them: between the points outside quotes, and folded unless quoted.
+fn parts_of(name: &str, fold: fn(&str) -> String) -> Vec<String> {
     let mut is_quoted = false;
     let parts = name.split(move |it| {
         is_quoted ^= it == '"';
@@ -84,7 +91,7 @@ fn parts_of(name: &str) -> Vec<String> {
     });
     let unquoted =
         |part: &str| Some(part.strip_prefix('"')?.strip_suffix('"')?.replace("\"\"", "\""));
-    parts.map(|part| unquoted(part).unwrap_or_else(|| part.to_lowercase())).collect()
+    parts.map(|part| unquoted(part).unwrap_or_else(|| fold(part))).collect()
 }
 
 /// The columns that `--create` may have guessed to hold numbers, in this run or an earlier one.

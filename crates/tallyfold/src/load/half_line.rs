@@ -3,6 +3,8 @@
 //! The whole line replaces the half's batch, so the row must still be there. An `UPDATE`
 //! would otherwise be undone, and after a `DELETE` the row would come back.
 
+use std::slice;
+
 use anyhow::Result;
 use arrow::{array::RecordBatch, util::display::array_value_to_string};
 use tallyfold_client::{Client, Listed, QueryRequest};
@@ -12,6 +14,7 @@ use tallyfold_sql::{full_name, quoted, quoted_name};
 use super::{
     Loader,
     identity::{Record, Span},
+    key_order::distinct_keys,
     recognition::parts_of,
 };
 use crate::connect::is_refusal;
@@ -65,7 +68,7 @@ impl Loader {
         })
     }
 
-    pub(super) async fn has_row(&self, row: &RecordBatch) -> Result<bool> {
+    async fn has_row(&self, row: &RecordBatch) -> Result<bool> {
         let mut tests = Vec::new();
         for (field, column) in row.schema_ref().fields().iter().zip(row.columns()) {
             let name = quoted_name(field.name());
@@ -102,18 +105,29 @@ impl Loader {
         Ok(self.rows_left(batch, snapshot).await?.is_some_and(|parts| parts.is_empty()))
     }
 
-    /// How many rows a batch has left, with those that statements have written anew, unless that cannot be told.
-    pub(super) async fn count_left(&self, batch: &BatchId, saved: &Record) -> Result<Option<u64>> {
-        let mut rows = 0;
+    /// How many of the rows that a batch was `sent` with are left, with those that statements have written
+    /// anew, unless that cannot be told.
+    pub(super) async fn count_left(
+        &self,
+        batch: &BatchId,
+        sent: &RecordBatch,
+        saved: &Record,
+    ) -> Result<Option<u64>> {
+        // A batch may or may not keep the rows that others of it replace, so keys are counted.
+        let count = |parts: &[RecordBatch]| {
+            let rows = parts.iter().map(RecordBatch::num_rows).sum();
+            distinct_keys(parts, &self.table).map_or(rows, |it| it.len())
+        };
+        let mut rows = sent.num_rows() - count(slice::from_ref(sent));
         for holder in [batch].into_iter().chain(saved.rewrites.get(batch).into_iter().flatten()) {
             let Some(parts) = self.rows_left(holder, None).await? else { return Ok(None) };
-            rows += parts.iter().map(|it| it.num_rows() as u64).sum::<u64>();
+            rows += count(&parts);
         }
-        Ok(Some(rows))
+        Ok(Some(rows as u64))
     }
 
     /// Those of a batch's parts that have rows then, unless it cannot be fetched any more.
-    async fn rows_left(
+    pub(super) async fn rows_left(
         &self,
         batch: &BatchId,
         snapshot: Option<u64>,

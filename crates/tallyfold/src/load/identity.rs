@@ -173,8 +173,6 @@ pub struct Record {
     pub ends: Vec<(u64, u64)>,
     /// The identities that a batch without rows has taken, since their own rows were too old.
     pub passed_over: BTreeSet<u64>,
-    /// How many of each batch's rows the table never kept, as later ones of it had their keys.
-    pub unkept_rows: BTreeMap<u64, u64>,
     /// The batches to which statements have moved rows of each of its own.
     pub rewrites: BTreeMap<BatchId, Vec<BatchId>>,
 }
@@ -228,7 +226,7 @@ impl Saved {
         for identity in listed {
             let rows = identity.rows();
             let Identity { listed, digest, removed, .. } = identity;
-            let Listed { producer, seq, snapshot, rows: kept_rows, .. } = listed;
+            let Listed { producer, seq, snapshot, .. } = listed;
             let batch = BatchId { producer, seq };
             if batch.is_of_statement() {
                 saved.last_statement = saved.last_statement.max(snapshot);
@@ -263,7 +261,6 @@ impl Saved {
                 continue;
             }
             record.ends.push((snapshot, end));
-            record.unkept_rows.insert(seq, rows.saturating_sub(kept_rows));
             record.spans.insert(seq, Span { batch, end, digest, snapshot, is_removed: removed });
         }
         Ok(saved)
@@ -378,12 +375,13 @@ impl Saved {
         }
     }
 
-    /// Whether another file of its name has saved rows since this one last did.
-    pub fn has_later_namesake(&self, source: &Source) -> bool {
-        let last = |record: &Record| record.spans.values().map(|it| it.snapshot).max();
-        let own = self.files.get(source).and_then(last);
-        let mut others = self.files.iter().filter(|(other, _)| other.label == source.label);
-        own.is_some() && others.any(|(_, record)| last(record) > own)
+    /// The batches that other files of its name have saved since this one's first, and that count.
+    pub fn later_namesakes(&self, source: &Source) -> Vec<&Span> {
+        let own =
+            self.files.get(source).and_then(|it| it.spans.values().map(|it| it.snapshot).min());
+        let others = self.files.iter().filter(|(it, _)| it.label == source.label && *it != source);
+        let spans = others.flat_map(|(_, record)| record.spans.values());
+        spans.filter(|it| !it.is_removed && own.is_some_and(|own| it.snapshot > own)).collect()
     }
 
     /// Those to which a batch's rows have been moved, oldest first.

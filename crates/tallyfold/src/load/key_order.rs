@@ -4,7 +4,10 @@
 //! its keys are saved. Most files have each key once, and their batches go side by side. That also holds across runs:
 //! a batch that an interrupted run has left unsaved has no key of a later one that is saved.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::Arc,
+};
 
 use anyhow::Result;
 use arrow::{
@@ -27,6 +30,16 @@ pub fn key_hashes(rows: &RecordBatch, key: &[usize]) -> Result<Vec<u128>> {
     let types = keys.columns().iter().map(|it| SortField::new(it.data_type().clone()));
     let keys = RowConverter::new(types.collect())?.convert_columns(keys.columns())?;
     Ok(keys.iter().map(|key| xxh3_128(key.data())).collect())
+}
+
+/// The keys of a batch's parts, unless they were saved under a declaration that lacks a column of the key.
+pub fn distinct_keys(parts: &[RecordBatch], table: &KnownTable) -> Option<HashSet<u128>> {
+    let (key, mut keys) = (table.key.as_ref()?, HashSet::new());
+    for part in parts {
+        let columns = key.iter().map(|name| part.schema_ref().index_of(name).ok());
+        keys.extend(key_hashes(part, &columns.collect::<Option<Vec<_>>>()?).ok()?);
+    }
+    Some(keys)
 }
 
 /// The keys of one batch, as hashes that rise. By default they are not known, and may be any.

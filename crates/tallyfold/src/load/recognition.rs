@@ -1,6 +1,9 @@
 //! Whether a file is one that has been loaded, a copy of one, or new. In doubt it is refused.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use arrow::{
@@ -17,6 +20,7 @@ use super::{
     cutter::{Cutter, MOST_ROWS},
     identity::{Record, Saved, Source, Span, in_doubt, was_saved_with},
     input::{self, FirstRow, Input},
+    key_order::distinct_keys,
     piece::Piece,
     ready::Ready,
     requests::Mark,
@@ -26,6 +30,8 @@ use super::{
 /// A load that has claimed a file is taken to have stopped if so many listings lack its first batch.
 const MOST_LOOKS: u32 = 12;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// If a repeated pipe and those after it have more batches, their keys are not compared.
+const MOST_COMPARED_BATCHES: usize = 64;
 
 impl Loader {
     fn source_of(&self, name: &str, first_row: &FirstRow, saved: &Saved) -> Source {
@@ -116,12 +122,30 @@ impl Loader {
         saved: &Saved,
     ) -> Result<()> {
         let is_pipe = input.name == input::STDIN && self.alias.is_none();
-        if !is_pipe || self.table.key.is_none() || !saved.has_later_namesake(source) {
+        let later = saved.later_namesakes(source);
+        if !is_pipe || self.table.key.is_none() || later.is_empty() {
             return Ok(());
         }
-        let Ok(row) = self.given_first_row(input) else { return Ok(()) };
-        let why = "the table no longer has its first row, and it begins like";
-        ensure!(self.has_row(&row).await?, in_doubt(why, source));
+        let doubt =
+            || in_doubt("a later pipe may have replaced its rows, and it begins like", source);
+        let keys_of = async |span: &Span| -> Result<_> {
+            let parts = self.rows_left(&span.batch, None).await?.ok_or_else(doubt)?;
+            distinct_keys(&parts, &self.table).ok_or_else(doubt)
+        };
+        let (own, mut own_keys) = (saved.record(source).spans, HashSet::new());
+        ensure!(own.len() + later.len() <= MOST_COMPARED_BATCHES, doubt());
+        for span in own.values() {
+            let keys = keys_of(span).await?;
+            // The rows that a batch has lost may be the replaced ones.
+            ensure!(
+                !span.may_be_longer() && keys.len() as u64 == span.end - span.batch.seq,
+                doubt()
+            );
+            own_keys.extend(keys);
+        }
+        for span in later {
+            ensure!(keys_of(span).await?.is_disjoint(&own_keys), doubt());
+        }
         Ok(())
     }
 

@@ -327,10 +327,9 @@ impl<'a> Load<'a> {
                 let mut present = unexpired;
                 if known.is_some()
                     && std::ptr::eq(tally, &self.old_rows)
-                    && let Some(left) = self.loader.count_left(&batch, &self.known).await?
+                    && let Some(left) = self.loader.count_left(&batch, values, &self.known).await?
                 {
-                    let unkept = self.known.unkept_rows.get(&rows.start).unwrap_or(&0);
-                    present = present.min(left + unkept);
+                    present = present.min(left);
                 }
                 self.tally(&self.removed_rows, unexpired - present);
                 self.tally(tally, present);

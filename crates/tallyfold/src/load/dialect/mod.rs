@@ -344,7 +344,7 @@ pub fn may_differ_from_batch(rows: &[u8]) -> bool {
         let is_digit = |byte: u8| byte.wrapping_sub(b'0') < 10;
         let is_letter = (one | 0x20).wrapping_sub(b'a') < 26;
         any | is_letter & ((two == b'+') | (two == b'-')) & is_digit(three)
-            | is_letter & (two == b'/') & (three.wrapping_sub(b'A') < 26)
+            | is_letter & (two == b'/') & ((three | 0x20).wrapping_sub(b'a') < 26)
             | (one == b'=') & (two == b'"')
             | (one == b'\'') & is_digit(two)
     })

@@ -37,6 +37,9 @@ const DATE_FORMATS: [&str; 10] = [
 ];
 const TWELVE_HOUR_FORMATS: [&str; 4] = ["%I:%M:%S%.f %p", "%I:%M %p", "%I:%M:%S%.f%p", "%I:%M%p"];
 const UTC_NAMES: [&str; 4] = ["Z", "UT", "UTC", "GMT"];
+/// Abbreviations that a batch takes as American or British, and that mean other zones elsewhere.
+const SHARED_ABBREVIATIONS: [&str; 4] = ["BST", "CDT", "CST", "PST"];
+const LONGEST_ABBREVIATION: usize = 4;
 const EPOCH_MILLISECONDS: &str = "epoch-ms";
 
 #[derive(Clone, Default, clap::Args)]
@@ -224,7 +227,7 @@ impl Times {
             });
         }
         let (clock, name) = split_at_zone_name(&time);
-        let place = name.contains('/').then(|| TimeZone::get(name).ok()).flatten();
+        let place = (name.len() > LONGEST_ABBREVIATION).then(|| TimeZone::get(name).ok()).flatten();
         let abbreviation = Some(name).filter(|_| place.is_none() && !name.is_empty());
         let own_zone = own_zone.or(place.map(|zone| (name.into(), zone)));
         let zone = own_zone.as_ref().or(self.args.zone.as_ref()).filter(|_| !is_utc(name));
@@ -233,13 +236,16 @@ impl Times {
         let Some(micros) = without_zone.and_then(|it| it.wall_clock()) else { return Ok(time) };
         let clock = clock_at(SignedDuration::from_micros(micros))?;
         let offset = match abbreviation {
-            Some(name) => offset_called(name, clock, &zone.1).with_context(|| {
-                format!(
-                    "the clocks of {} are not called {name} at {word:?}. Give --zone the place that is \
-                     meant, or leave it out to read abbreviations as PostgreSQL does",
+            Some(name) => match offset_called(name, clock, &zone.1) {
+                Some(offset) => offset,
+                None if is_foreign(name, clock, zone) => return Ok(time),
+                None => bail!(
+                    "the clocks of {} are not called {name} at {word:?}, which may mean several things. \
+                     Write an offset such as -06:00 in its place, or give --zone the place that is meant \
+                     if all of the file's times name theirs",
                     zone.0
-                )
-            })?,
+                ),
+            },
             None => offset_at(&word, clock, zone, hour)?,
         };
         ensure!(
@@ -270,7 +276,8 @@ pub fn offset_at(
     match zone.to_ambiguous_timestamp(clock).offset() {
         AmbiguousOffset::Unambiguous { offset } => Ok(offset),
         AmbiguousOffset::Gap { .. } => bail!(
-            "the clocks of {name} skip \"{word}\"; if the file has no summer time, give --zone an offset"
+            "the clocks of {name} skip \"{word}\". Write it with its offset, or give --zone an offset if \
+             the file names no zone and has no summer time"
         ),
         AmbiguousOffset::Fold { before, after } => {
             let hour =
@@ -292,6 +299,15 @@ fn offset_called(abbreviation: &str, clock: DateTime, zone: &TimeZone) -> Option
         zone.to_offset_info(instant).abbreviation().eq_ignore_ascii_case(abbreviation)
     });
     called.next().filter(|_| called.next().is_none())
+}
+
+/// Whether an abbreviation can only be that of another zone. The zone's own, in the wrong season, may stand
+/// for its clocks all the same.
+fn is_foreign(abbreviation: &str, clock: DateTime, (name, zone): &(String, TimeZone)) -> bool {
+    let is_shared = SHARED_ABBREVIATIONS.iter().any(|it| it.eq_ignore_ascii_case(abbreviation));
+    let seasons = [1, 7].map(|month| clock.with().month(month).day(15).build().unwrap_or(clock));
+    (!is_shared || name.starts_with("America/"))
+        && seasons.iter().all(|&it| offset_called(abbreviation, it, zone).is_none())
 }
 
 fn is_utc(name: &str) -> bool {

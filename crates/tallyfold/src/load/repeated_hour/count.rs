@@ -6,13 +6,14 @@
 
 use std::{
     collections::{HashMap, VecDeque},
+    mem::replace,
     ops::Range,
     sync::{Arc, OnceLock},
 };
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use tallyfold_model::time::DAY;
+use tallyfold_model::time::{DAY, HOUR};
 
 use super::{Hour, NAME_SERIES, RepeatedHours, WRITE_OFFSET, hash_of, order::Time};
 use crate::load::piece::{Piece, Rows};
@@ -41,10 +42,16 @@ struct Waiting {
     hours: OnceLock<HashMap<(u64, String), Verdict>>,
 }
 
-/// A repeated time, its column, and whether its series is known.
-type Repeated = (Time, String, bool);
-/// An error says why a time has no hour.
-type Verdict = Result<Hour, &'static str>;
+struct Repeated {
+    time: Time,
+    column: String,
+    has_known_series: bool,
+    /// The time in its row's primary key, if that is another column. Only then may rows share this one.
+    key_micros: Option<i64>,
+}
+
+/// An error says why a time has no hour, and what to do.
+type Verdict = Result<Hour, [&'static str; 2]>;
 
 /// A piece's place in the line.
 #[derive(Clone)]
@@ -87,9 +94,12 @@ impl Waiting {
             let (reading, mut all) = (file.read(self.piece.clone(), None)?, Vec::new());
             for (column, name, times) in reading.times() {
                 let series = file.series_of(column);
+                let key_time = file.key_time().filter(|&it| it != column);
                 for (nth, micros) in times.filter(|&(nth, _)| reading.is_repeated(nth, &name)) {
                     let time = reading.time(nth, micros, &name, series.as_deref())?;
-                    all.push((time, name.clone(), series.is_some()));
+                    let (column, has_known_series) = (name.clone(), series.is_some());
+                    let key_micros = key_time.and_then(|it| reading.micros(nth, it));
+                    all.push(Repeated { time, column, has_known_series, key_micros });
                 }
             }
             Ok(all)
@@ -116,9 +126,8 @@ impl Turn {
             while self.own.hours.get().is_none() {
                 let next =
                     self.line.waiting.lock().front().cloned().context("it was not counted")?;
-                let hours = next.times(file)?.iter().map(|(time, column, is_known)| {
-                    let series = hash_of((column, time.series));
-                    ((time.place, column.clone()), count.hour_of(series, time.micros, *is_known))
+                let hours = next.times(file)?.iter().map(|it| {
+                    ((it.time.place, it.column.clone()), count.hour_of(it, file.series.is_some()))
                 });
                 _ = next.hours.set(hours.collect());
                 self.line.waiting.lock().pop_front_if(|it| Arc::ptr_eq(it, &next));
@@ -126,7 +135,7 @@ impl Turn {
         }
         match self.own.hours.wait().get(&(place, column)).context("it was not counted")? {
             Ok(hour) => Ok(*hour),
-            Err(why) => bail!("{why}. {NAME_SERIES}, or {WRITE_OFFSET}"),
+            Err([why, way]) => bail!("{why}. {way}, or {WRITE_OFFSET}"),
         }
     }
 }
@@ -142,7 +151,11 @@ struct Count {
 /// Where a series is in its latest night.
 struct Clock {
     micros: i64,
-    has_moved_on: bool,
+    key_micros: Option<i64>,
+    /// The sign of its first step, which is positive if that runs as the flag says.
+    direction: i64,
+    /// Whether its rows share their times, as they may one of receipt.
+    is_shared: bool,
     hour: Hour,
 }
 
@@ -151,23 +164,49 @@ impl Count {
         Self { first, free: HashMap::new(), clocks: HashMap::new() }
     }
 
-    fn hour_of(&mut self, series: u64, micros: i64, is_known: bool) -> Verdict {
-        let at_start = || Clock { micros, has_moved_on: false, hour: self.first };
+    /// If the user has named the series, a time that may have returned has done so.
+    fn hour_of(&mut self, repeated: &Repeated, is_named: bool) -> Verdict {
+        let &Repeated { time: Time { series, micros, .. }, key_micros, .. } = repeated;
+        let series = hash_of((&repeated.column, series));
+        let at_start =
+            || Clock { micros, key_micros, direction: 0, is_shared: false, hour: self.first };
         let clock = self.clocks.entry(series).or_insert_with(at_start);
-        match self.first.step(clock.micros, micros) {
-            step if step.abs() > DAY => *clock = at_start(),
-            1.. => clock.has_moved_on = true,
-            ..=-1 if clock.has_moved_on && is_known => clock.hour = self.first.other(),
-            _ => {}
+        if clock.micros.abs_diff(micros) > DAY as u64 {
+            *clock = at_start();
         }
-        clock.micros = micros;
-        match self.free.insert((series, micros), None) {
-            None => {
-                self.free.insert((series, micros), Some(clock.hour.other()));
-                Ok(clock.hour)
-            }
-            Some(_) if !is_known => Err("a row above has that time too, and may be of its series"),
-            Some(free) => free.ok_or("two rows of its series have that time already"),
+        let step = self.first.step(replace(&mut clock.micros, micros), micros).signum();
+        let key_step = replace(&mut clock.key_micros, key_micros).zip(key_micros);
+        let key_step = key_step.map(|(from, to)| (to - from).abs()).filter(|_| step == 0);
+        if clock.direction == 0 {
+            clock.direction = step;
+        }
+        let (turns, free) = (step * clock.direction < 0, self.free.insert((series, micros), None));
+        if !repeated.has_known_series && (turns || free.is_some()) {
+            return Err(["the rows above may or may not be of its series", NAME_SERIES]);
+        } else if turns && clock.direction < 0 {
+            return Err([
+                "its series begins against the order that --repeated-hour says",
+                "Give that earlier if the oldest rows are first, and later if the newest are",
+            ]);
+        } else if turns {
+            clock.hour = self.first.other();
+        }
+        let Some(free) = free else {
+            self.free.insert((series, micros), Some(clock.hour.other()));
+            return Ok(clock.hour);
+        };
+        // The end of an interval moves with its start, so it returns only after a whole hour. The key's time
+        // is read in the earlier hour here, which takes that hour away or doubles it.
+        clock.is_shared |= key_step.is_some_and(|it| ![0, HOUR, 2 * HOUR].contains(&it));
+        if clock.is_shared {
+            Ok(clock.hour)
+        } else if key_step.is_some() && !is_named {
+            Err([
+                "it may be the instant of the row above, or an hour from it",
+                "If no two rows of a series share an instant in this column, add --series",
+            ])
+        } else {
+            free.ok_or(["two rows of its series have that time already", NAME_SERIES])
         }
     }
 }
@@ -185,15 +224,33 @@ mod tests {
             (&[30, 0, 45, 30], Hour::Later, "LLEE"),
             (&[0, 15, 30], Hour::Later, "LLL"),
             (&[30, 15, 0], Hour::Earlier, "EEE"),
+            (&[30, 0, 30], Hour::Earlier, "EE?"),
+            (&[0, 15, 30, 0], Hour::Later, "LLL?"),
             (&[0, 30, 0, 365 * DAY], Hour::Earlier, "EELE"),
         ] {
-            let mut count = Count::new(first);
-            let found = minutes.iter().map(|&it| match count.hour_of(7, it, true) {
-                Ok(Hour::Earlier) => 'E',
-                Ok(Hour::Later) => 'L',
-                Err(_) => '?',
-            });
-            assert_eq!(String::from_iter(found), hours, "{minutes:?}");
+            assert_eq!(count(first, minutes.iter().map(|&it| (it, None))), hours, "{minutes:?}");
         }
+    }
+
+    #[test]
+    fn a_time_beside_that_of_the_key_may_be_shared() {
+        let beside = |rows: &[(i64, i64)]| {
+            count(Hour::Earlier, rows.iter().map(|&(it, quarters)| (it, Some(quarters * HOUR / 4))))
+        };
+        assert_eq!(beside(&[(5, 0), (5, 1), (5, 5), (35, 6), (5, 7), (5, 8)]), "EEEELL");
+        assert_eq!(beside(&[(0, 0), (30, 2), (0, 4), (30, 2)]), "EELL");
+        assert_eq!(beside(&[(0, 0), (0, 4)]), "E?");
+    }
+
+    fn count(first: Hour, rows: impl Iterator<Item = (i64, Option<i64>)>) -> String {
+        let mut count = Count::new(first);
+        let hours = rows.map(|(micros, key_micros)| {
+            let time = Time { place: 0, micros, is_repeated: true, series: 7 };
+            let time = Repeated { time, column: "ts".into(), has_known_series: true, key_micros };
+            count
+                .hour_of(&time, false)
+                .map_or('?', |it| if it == Hour::Earlier { 'E' } else { 'L' })
+        });
+        hours.collect()
     }
 }

@@ -22,7 +22,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use arrow::{
-    array::{AsArray, RecordBatch},
+    array::{Array, AsArray, RecordBatch},
     datatypes::TimestampMicrosecondType,
     util::display::array_value_to_string,
 };
@@ -36,6 +36,7 @@ use super::{
     content::{self, Content},
     cutter::Filling,
     dialect::{Dialect, position_of},
+    key_order::key_columns,
     piece::{Piece, Rows},
 };
 use crate::connect::KnownTable;
@@ -74,7 +75,7 @@ pub struct Args {
     #[arg(long, value_enum, value_name = "WHICH")]
     pub repeated_hour: Option<Hour>,
     /// The columns that tell series apart in that hour, or '' if there is one series [default: the
-    /// primary key, if it has the time]
+    /// primary key, if it has the time and the rows are in a file]
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
     series: Option<Vec<String>>,
 }
@@ -91,8 +92,6 @@ pub struct Reread {
 
 /// The repeated hours of one file, which are found when the first is asked for.
 pub struct RepeatedHours {
-    /// As `--repeated-hour` gives it.
-    first: Option<Hour>,
     /// The positions of the columns of `--series`.
     series: Option<Vec<usize>>,
     table: Arc<KnownTable>,
@@ -102,9 +101,8 @@ pub struct RepeatedHours {
 
 #[derive(Default)]
 struct Found {
-    /// By the column's name in lower case, and the line or row. An error has the place of a time that
-    /// leaves that night open.
-    hours: BTreeMap<String, BTreeMap<u64, Result<Hour, u64>>>,
+    /// Those that the order shows, by the column's name in lower case, and the line or row.
+    hours: BTreeMap<String, BTreeMap<u64, Hour>>,
     /// The columns whose series the primary key does not name after all.
     unnamed: BTreeSet<String>,
     /// Why the file could not be read to its end.
@@ -130,7 +128,7 @@ impl RepeatedHours {
         };
         let names = args.series.as_ref().map(|it| it.iter().filter(|name| !name.is_empty()));
         let series = names.map(|it| it.map(position).collect()).transpose()?;
-        Ok(Self { first: args.repeated_hour, series, table, file, found: OnceLock::new() })
+        Ok(Self { series, table, file, found: OnceLock::new() })
     }
 
     pub fn hour_at(&self, piece: &Piece, place: u64, name: &str, zone: &TimeZone) -> Result<Hour> {
@@ -138,19 +136,19 @@ impl RepeatedHours {
             self.found.get_or_init(|| self.find(&piece.dialect, zone));
         let name = name.to_lowercase();
         let why = match (hours.get(&name).and_then(|it| it.get(&place)), &piece.turn, failure) {
-            (Some(Ok(hour)), ..) => return Ok(*hour),
+            (Some(hour), ..) => return Ok(*hour),
             (_, Some(_), _) if unnamed.contains(&name) => {
                 bail!("the primary key shows no series. {NAME_SERIES}, or {WRITE_OFFSET}")
             }
             (_, Some(turn), _) => return turn.hour_at(self, place, name),
             (.., Some(failure)) => bail!("the rows that would settle it are unsound: {failure:#}"),
-            (Some(Err(open)), ..) => {
-                format!("the rows' order leaves the hour of {} {open} open", piece.unit())
-            }
-            _ if self.file.is_none() => "a pipe cannot be read ahead to see which is meant".into(),
-            _ => "the rows' order does not show which is meant".into(),
+            _ if self.file.is_none() => "a pipe cannot be read ahead to see which is meant",
+            _ => "the rows' order does not show which is meant",
         };
-        bail!("{why}. Say with --repeated-hour which hour each series has first, or {WRITE_OFFSET}")
+        bail!(
+            "{why}. Say with --repeated-hour which hour each series has first, and with --series which \
+             columns tell them apart, or {WRITE_OFFSET}"
+        )
     }
 
     fn find(&self, dialect: &Arc<Dialect>, zone: &TimeZone) -> Found {
@@ -162,11 +160,8 @@ impl RepeatedHours {
             let is_unnamed =
                 night.has_known_series && self.series.is_none() && night.has_only_lone_rows();
             found.unnamed.extend(is_unnamed.then(|| column.clone()));
-            // Rows that come later must not take back what the flag has said of a gap.
-            let hours = night.hours(self.first.is_some() && night.has_known_series && !is_unnamed);
-            let times = night.times.iter().enumerate().filter(|(_, it)| it.is_repeated);
-            let hour_of = |at: usize| hours.as_ref().map(|it| it[at]).map_err(|open| *open);
-            let placed = times.map(|(at, time)| (time.place, hour_of(at)));
+            let times = night.times.iter().zip(night.hours()).filter(|(it, _)| it.is_repeated);
+            let placed = times.filter_map(|(time, hour)| Some((time.place, hour?)));
             found.hours.entry(column).or_default().extend(placed);
         }
         found
@@ -231,11 +226,23 @@ impl RepeatedHours {
         if let Some(series) = &self.series {
             return Some(series.iter().copied().filter(|&it| it != time).collect());
         }
-        let spec = &self.table.stored.spec;
-        let key = self.table.key.iter().flatten().filter_map(|name| position_of(spec, name));
-        let (times, others): (Vec<_>, _) =
-            key.partition(|&at| spec.columns[at].column_type == ColumnType::Timestamp);
-        (!times.is_empty() || self.labels().is_empty()).then_some(others)
+        let (times, others) = self.key_parts();
+        // A pipe cannot be read ahead to see whether its key is one like (id, ts), which names no series.
+        let is_known = !times.is_empty() && (self.file.is_some() || others.is_empty());
+        (is_known || self.labels().is_empty()).then_some(others)
+    }
+
+    /// The primary key's columns of times, and its others.
+    fn key_parts(&self) -> (Vec<usize>, Vec<usize>) {
+        let is_time =
+            |&at: &usize| self.table.stored.spec.columns[at].column_type == ColumnType::Timestamp;
+        key_columns(&self.table).into_iter().flatten().partition(is_time)
+    }
+
+    /// The primary key's only column of times.
+    fn key_time(&self) -> Option<usize> {
+        let (times, _) = self.key_parts();
+        (times.len() == 1).then(|| times[0])
     }
 
     /// The columns that may name series, unless `--series` says which do.
@@ -258,6 +265,12 @@ impl Reading {
             let times = times.iter().enumerate().filter_map(|(nth, it)| Some((nth, it?)));
             Some((column, field.name().to_lowercase(), times))
         })
+    }
+
+    fn micros(&self, nth: usize, column: usize) -> Option<i64> {
+        let times =
+            self.values.columns().get(column)?.as_primitive_opt::<TimestampMicrosecondType>()?;
+        times.is_valid(nth).then(|| times.value(nth))
     }
 
     fn place(&self, nth: usize) -> u64 {

@@ -1,10 +1,10 @@
 //! Which of a repeated hour's two passes each time is in, where the order of the rows leaves no doubt.
 //!
-//! A night is settled as a whole or not at all. Each of its series must be in order, forwards or
-//! backwards, and must show the clocks' jump. A series that only repeats a time shows none, since a
-//! sort by local time gives that too, unless its readings are so far apart that there is no other sign.
+//! A series must be in order, forwards or backwards, and must show the clocks' jump. A short step back
+//! shows none, since a late row gives that too, and a sort by local time repeats a time. Either counts
+//! only if the readings are so far apart that there is no other sign.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use super::{
     Hour::{self, Earlier, Later},
@@ -48,36 +48,31 @@ enum Group {
 }
 
 impl Night {
-    /// An hour for each time, or else the place of one that is open. If it `must_be_complete`, each series
-    /// has to run through the same times twice.
-    pub fn hours(&self, must_be_complete: bool) -> Result<Vec<Hour>, u64> {
+    /// The hour of each repeated time, unless that is open.
+    pub fn hours(&self) -> Vec<Option<Hour>> {
         let settle = |group, name_of: &dyn Fn(usize) -> u64| {
             let mut named = Vec::from_iter((0..self.times.len()).map(|at| (name_of(at), at)));
             named.sort_unstable();
-            let mut hours = vec![Earlier; named.len()];
+            let mut hours =
+                Vec::from_iter(self.times.iter().map(|it| (!it.is_repeated).then_some(Earlier)));
             for rows in named.chunk_by(|one, next| one.0 == next.0) {
                 let rows = Vec::from_iter(rows.iter().map(|it| it.1));
                 let run =
                     Vec::from_iter(rows.iter().copied().filter(|&at| self.times[at].is_repeated));
-                if run.is_empty() && group == Group::KnownSeries {
-                    continue;
-                }
-                let open = self.times[*run.first().unwrap_or(&rows[0])].place;
-                let (first, turn) =
-                    self.reading(&rows, &run, group, must_be_complete).ok_or(open)?;
+                let Some((first, turn)) = self.reading(&rows, &run, group) else { continue };
                 for (nth, &at) in run.iter().enumerate() {
-                    hours[at] = if nth < turn { first } else { first.other() };
+                    hours[at] = Some(if nth < turn { first } else { first.other() });
                 }
             }
-            Ok(hours)
+            hours
         };
-        let known =
-            self.has_known_series.then(|| settle(Group::KnownSeries, &|at| self.times[at].series));
-        let open = match known {
-            Some(Ok(hours)) => return Ok(hours),
-            Some(Err(open)) => open,
-            None => self.times.iter().find(|it| it.is_repeated).map_or(0, |it| it.place),
+        let known = match self.has_known_series {
+            true => settle(Group::KnownSeries, &|at| self.times[at].series),
+            false => vec![None; self.times.len()],
         };
+        if !known.contains(&None) {
+            return known;
+        }
         // A key such as (id, ts) names no series, so others are tried beside it too.
         let mut choices = Vec::from_iter(0..1u32 << self.labels.len());
         choices.retain(|it| it.count_ones() <= MOST_NAMING_LABELS);
@@ -87,8 +82,8 @@ impl Night {
             let name_of = |at: usize| labels.clone().fold(0, |hash, it| hash_of((hash, it.1[at])));
             settle(Group::PossibleSeries, &name_of)
         });
-        let mut readings = [settle(Group::File, &|_| 0)].into_iter().chain(by_labels).flatten();
-        readings.find(|hours| self.keeps_rows_apart(hours)).ok_or(open)
+        let mut readings = [settle(Group::File, &|_| 0)].into_iter().chain(by_labels);
+        readings.find(|it| !it.contains(&None) && self.fits_known_series(it)).unwrap_or(known)
     }
 
     /// Whether its rows, which have several times, all differ in their series. A key such as (id, ts) does that.
@@ -99,13 +94,7 @@ impl Night {
     }
 
     /// The hour with which a `run` of repeated times among some rows begins, and how many are in it.
-    fn reading(
-        &self,
-        rows: &[usize],
-        run: &[usize],
-        group: Group,
-        must_be_complete: bool,
-    ) -> Option<(Hour, usize)> {
+    fn reading(&self, rows: &[usize], run: &[usize], group: Group) -> Option<(Hour, usize)> {
         let clocks = Vec::from_iter(run.iter().map(|&at| self.times[at].micros));
         let least_step = i64::from(group != Group::File);
         let mut in_order = [Earlier, Later].into_iter().filter_map(|first| {
@@ -120,20 +109,27 @@ impl Night {
         let (Some((first, turn, step)), None) = (in_order.next(), in_order.next()) else {
             return None;
         };
-        let (before, after) = clocks.split_at(turn);
-        let shows_jump = after.first()? != before.last()? || step >= self.shift_micros;
+        let back = first.step(*clocks.get(turn)?, clocks[turn - 1]);
+        let shows_jump = 2 * back >= self.shift_micros || step + back >= self.shift_micros;
         // Without neighbours, two series that have one hour each would pass for one that has both.
         let has_neighbours = group == Group::KnownSeries || rows.len() > run.len();
-        (shows_jump && has_neighbours && (before == after || !must_be_complete))
-            .then_some((first, turn))
+        (shows_jump && has_neighbours).then_some((first, turn))
     }
 
-    /// Whether no two repeated times of a known series get one instant.
-    fn keeps_rows_apart(&self, hours: &[Hour]) -> bool {
-        let mut seen = HashSet::new();
-        let mut repeated = self.times.iter().enumerate().filter(|(_, it)| it.is_repeated);
-        !self.has_known_series
-            || repeated.all(|(at, it)| seen.insert((it.series, self.instant(at, hours[at]))))
+    /// Whether no two repeated times of a known series get one instant, and the clock of some series turns
+    /// back with them. A step back between two series may be a late row.
+    fn fits_known_series(&self, hours: &[Option<Hour>]) -> bool {
+        let (mut seen, mut latest, mut has_turned) = (HashSet::new(), HashMap::new(), false);
+        for (time, hour) in self.times.iter().zip(hours).filter(|it| it.0.is_repeated) {
+            let Some(hour) = *hour else { return false };
+            if self.has_known_series && !seen.insert((time.series, time.micros, hour == Later)) {
+                return false;
+            }
+            has_turned |= latest
+                .insert(time.series, (hour, time.micros))
+                .is_some_and(|(first, from)| first != hour && first.step(from, time.micros) <= 0);
+        }
+        has_turned || self.has_only_lone_rows()
     }
 
     fn instant(&self, at: usize, hour: Hour) -> i64 {
@@ -146,19 +142,22 @@ impl Night {
 mod tests {
     use super::*;
 
-    /// `E` or `L` for each repeated time among rows such as `a145`, which is 01:45 of meter `a`.
-    fn read(rows: &str, has_known_series: bool, must_be_complete: bool) -> Option<String> {
+    /// `E`, `L` or `?` for each repeated time among rows such as `a145`, which is 01:45 of meter `a`.
+    fn read(rows: &str, has_known_series: bool) -> String {
         let labels = vec![vec![]];
         let mut night = Night { shift_micros: 60, has_known_series, labels, times: vec![] };
         for (place, word) in (0..).zip(rows.split(' ')) {
             let (series, clock) = (word.as_bytes()[0].into(), word[1..].parse::<i64>().unwrap());
             let micros = clock / 100 * 60 + clock % 100 + if clock >= 300 { 60 } else { 0 };
-            night.times.push(Time { place, micros, is_repeated: clock / 100 == 2, series });
             night.labels[0].push(series);
+            let series = if has_known_series { series } else { 0 };
+            night.times.push(Time { place, micros, is_repeated: clock / 100 == 2, series });
         }
-        let hours = night.hours(must_be_complete).ok()?.into_iter().zip(&night.times);
+        let hours = night.hours().into_iter().zip(&night.times);
         let repeated = hours.filter(|(_, time)| time.is_repeated);
-        Some(repeated.map(|(hour, _)| if hour == Earlier { 'E' } else { 'L' }).collect())
+        repeated
+            .map(|(hour, _)| hour.map_or('?', |it| if it == Earlier { 'E' } else { 'L' }))
+            .collect()
     }
 
     #[test]
@@ -171,6 +170,8 @@ mod tests {
             ("a130 a200 a230 a200", Some("EEL")),
             // Its neighbours place a meter that lacks one of the hours.
             ("a130 b130 a200 b200 a230 b230 a200 a230 a300 b300", Some("EEEELL")),
+            ("a130 a200 a230 a200 a230 b130 b200 b230 b200 b230 c100", Some("EELLEELL")),
+            ("a145 b145 a200 b200 a215 a230 b215 b230 a245 b245", None),
             ("a100 b100 a200 b200 a300 b300", None),
             ("a100 b100 a200 a200 b200 a300 b300", None),
             ("a130 a200 a230 a300", None),
@@ -183,17 +184,17 @@ mod tests {
         ] {
             let backwards = Vec::from_iter(rows.rsplit(' ')).join(" ");
             for is_keyed in [true, false] {
-                assert_eq!(read(rows, is_keyed, false).as_deref(), hours, "{rows}");
-                let found = read(&backwards, is_keyed, false);
-                let found = found.map(|it| String::from_iter(it.chars().rev()));
-                assert_eq!(found.as_deref(), hours, "{backwards}");
+                let whole = |found: String| Some(found).filter(|it| !it.contains('?'));
+                assert_eq!(whole(read(rows, is_keyed)).as_deref(), hours, "{rows}");
+                let found = read(&backwards, is_keyed).chars().rev().collect();
+                assert_eq!(whole(found).as_deref(), hours, "{backwards}");
             }
         }
     }
 
     #[test]
-    fn only_a_complete_night_overrules_the_flag() {
-        assert_eq!(read("a130 a200 a230 a200 a230", true, true).unwrap(), "EELL");
-        assert_eq!(read("a130 a230 a200 a230 a300", true, true), None);
+    fn a_known_series_is_settled_by_itself_and_not_by_anothers_late_row() {
+        assert_eq!(read("a300 a230 a200 a230 a130 b300 b200 b130", true), "LLE?");
+        assert_eq!(read("a130 b130 a200 a230 b200 b230", true), "????");
     }
 }

@@ -85,7 +85,7 @@ async fn a_repeated_hour_is_the_same_across_batches_in_a_pipe_and_in_a_grown_fil
 async fn an_open_pipe_is_saved_past_the_repeated_hour() {
     let cluster = Cluster::start(1);
     new_table(&cluster, ", PRIMARY KEY (meter, ts)").await;
-    let mut command = cluster.command(&["load", "t", ZONE, EARLIER]);
+    let mut command = cluster.command(&["load", "t", ZONE, EARLIER, "--series=meter"]);
     let mut load = command.stdin(Stdio::piped()).spawn().unwrap();
     let rows = night((7..17).flat_map(|at| (0..BATCH / 4).map(move |it| (it, at))));
     load.stdin.as_mut().unwrap().write_all(rows.as_bytes()).unwrap();
@@ -134,6 +134,12 @@ async fn a_times_own_zone_is_read_exactly_or_refused() {
         ("9999-12-31 23:00", &["--zone=America/New_York"], Err("a Z after it")),
         ("2026-07-01 12:00 CST", &[ZONE], Err("--zone")),
         ("2025-10-26 02:30 Europe/Vienna", &[], Err("--repeated-hour")),
+        ("2025-10-26 02:30 europe/vienna", &[], Err("--repeated-hour")),
+        ("2026-07-01 12:00 CET", &[ZONE], Err("an offset")),
+        ("2026-07-01 12:00 EDT", &[ZONE], Ok("2026-07-01T16:00:00Z")),
+        ("2026-07-01 12:00 CEST", &["--zone=+01:00"], Ok("2026-07-01T10:00:00Z")),
+        ("2026-07-01 12:00 Japan", &[ZONE], Ok("2026-07-01T03:00:00Z")),
+        ("2026-01-01 12:00 PST", &["--zone=America/Chicago"], Ok("2026-01-01T20:00:00Z")),
         (&twice, &[], Ok("2025-10-26T01:30:00Z")),
         ("2024-09-14 1:15:00 PM +02:00", &[], Ok("2024-09-14T11:15:00Z")),
         ("2024-09-14 01:15:00 PM-05:00", &["--utc-plus=east"], Ok("2024-09-14T18:15:00Z")),
@@ -184,8 +190,17 @@ async fn the_end_of_a_span_is_no_offset() {
     );
     let offsets = "ts\n2024-05-17T04:00-05:00\n2024-05-17T05:00-05:00\n";
     assert_eq!(rows(offsets, &[]).await.unwrap()[0], json!(["2024-05-17T09:00:00Z"]));
-    let late = format!("ts\n{}2024-05-17 08:00-09:00\n", "2024-05-17 00:00\n".repeat(20_000));
-    says(rows(&late, &[]).await.unwrap_err(), "line 20002");
+    let spaced = "ts\n2024-05-17 04:00-05:00\n2024-05-17 05:00-05:00\n";
+    says(rows(spaced, &[]).await.unwrap_err(), "--after-dash");
+    assert_eq!(
+        rows(spaced, &["--after-dash=offset"]).await.unwrap()[0],
+        json!(["2024-05-17T09:00:00Z"])
+    );
+    let late = ["08:00-09:00", "22:00-23:00"]
+        .map(|it| format!("ts\n{}2024-05-17 {it}\n", "2024-05-17 00:00\n".repeat(20_000)));
+    for late in &late {
+        says(rows(late, &[]).await.unwrap_err(), "line 20002");
+    }
 }
 
 #[tokio::test]
