@@ -1,4 +1,5 @@
 """P55: a consumer with a backlog gets on, if its link to the cluster is sound and carries 16 Mbit/s."""
+# Nightly: it needs a Kafka broker.
 import json
 import os
 import socket

@@ -3,6 +3,7 @@
 The node that is measured is a gateway with a replica of the ledger. It stores no rows, and is sent no request.
 400 tables get 32,000 meters each. A clear refusal will do. CONTROL=1 puts the same meters into one table.
 """
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import pathlib
 import re

@@ -2,6 +2,7 @@
 
 The log is in memory, and its files are measured for it. Each sync of the follower's ledger takes 3 s. CONTROL=1 leaves it fast.
 """
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand, until
 from _transfers import CONTROL, KEYED, bytes_in, leader, new_meters, slow_disk
 

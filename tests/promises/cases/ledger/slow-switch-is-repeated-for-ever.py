@@ -2,6 +2,7 @@
 
 Each sync of its ledger takes 0.6 s. CONTROL=1 has the same disk, but the voter misses nothing.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until

@@ -1,0 +1,13 @@
+# owners/erasures-restart-a-large-insert
+
+**Found by** an independent check of the write path of keyed tables. Its lines of code are those of release 0.6.
+
+crash or hang · unusual use · P63, D13
+
+**Showed.** An `INSERT … SELECT` of 3 million rows of new meters takes 7 s. Other meters with the same times are deleted, and erasures come sooner than it ends. It then never ends: it timed out after 70 s in 2 of 2 runs. A larger one kept rereading its source for 170 s. By default, 256 waiting deletions begin an erasure.
+
+**Cause.** From reading, crates/node/src/writes/keyed.rs:186 looks each piece's keys up at the statement's first snapshot, which an erasure of those times bars. retry.rs:87 then begins the whole statement again, without bound.
+
+**Fix.** It is open. This has been proposed: Look the keys up at the newest snapshot once the first is barred, and validate from there. Or let a statement that begins again hold the next erasure back, as a backup does.
+
+**Test.** The case, which is expected to fail.

@@ -1,0 +1,13 @@
+# record/large-upsert-never-ends
+
+**Found by** an independent check of the record of clients. Its lines of code are those of release 0.6.
+
+crash or hang · plain use · D10
+
+**Showed.** An `INSERT … ON CONFLICT DO UPDATE` of 1.2 million keys runs beside some 40 corrections a second. It ends only at its timeout of 60 s (2 runs of 2), and takes 5 s if the corrections are for other keys. With 300,000 keys, a lucky try ended it after 27 to 34 s in 3 runs of 5.
+
+**Cause.** crates/sql/src/write/mod.rs:111 redoes no upsert key by key, so one correction makes it begin again. crates/node/src/writes/retry.rs:97 gives the lock only after a try of under 500 ms. Nothing makes a later try likelier to end.
+
+**Fix.** It is open. This has been proposed: Redo an upsert's touched keys from its proposed rows. Give every write that begins again a way to end, such as a lock that lasts longer after each loss.
+
+**Test.** The case, which is expected to fail.
