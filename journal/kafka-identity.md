@@ -14,7 +14,7 @@ And JSON and Avro each had their own way from fields to columns, with guards tha
 | Kafka's key, or by a flag only `before` | Chosen. Never both: with `--whole-before` a tombstone is passed over. |
 
 The key is read for inserts too, so a topic that cannot work stops at its first record, and not at its first deletion weeks later.
-With `--whole-before` any record may hold a deletion, so on a compacted topic a gap is harmless only within `min.compaction.lag.ms`.
+With `--whole-before` any record may hold a deletion, so on a compacted topic a gap is harmless only within `min.compaction.lag.ms`, or if it is [older than the table's first read](bugs/feeds/kafka-cannot-read-a-compacted-topic-by-before.md).
 
 ## Fields
 

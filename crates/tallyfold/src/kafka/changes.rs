@@ -20,6 +20,26 @@ const PLACEHOLDERS: [&str; 6] = [
     "__debezium_unavailable_value:__debezium_unavailable_value",
 ];
 
+/// What a record does to its key.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Change {
+    Insertion,
+    Update,
+    Deletion,
+    /// A deletion that has no value, or a null one.
+    Tombstone,
+    Truncation,
+}
+
+impl Change {
+    pub fn has_row(self) -> bool {
+        matches!(self, Self::Insertion | Self::Update)
+    }
+}
+
+/// The fields in which Debezium says what has become of a row that it has flattened.
+pub const FLAT_MARKS: [&str; 2] = ["__deleted", "__op"];
+
 /// Debezium's operations for a deletion and a truncation.
 const REMOVING: &[&str] = &["d", "t"];
 
@@ -49,19 +69,17 @@ pub fn check_is_given(name: &str, text: &str) -> Result<(), String> {
 /// The path of a field, and the values by which that says that its row was deleted.
 pub type Mark = (Vec<String>, &'static [&'static str]);
 
-/// The marks that may stand beside the fields at some paths. There are none if one of those fields keeps such a mark.
-pub fn deletion_marks<'p>(paths: impl Iterator<Item = &'p [String]> + Clone) -> Vec<Mark> {
+/// The marks that may stand beside the fields at some paths.
+pub fn deletion_marks<'p>(paths: impl Iterator<Item = &'p [String]>) -> Vec<Mark> {
     let mut marks = BTreeSet::new();
-    for path in paths.clone() {
+    for path in paths {
         for (depth, name) in path.iter().enumerate() {
             let outer = &path[..depth];
-            marks.extend([(outer, "__deleted", &["true"][..]), (outer, "__op", REMOVING)]);
+            marks.extend([(outer, FLAT_MARKS[0], &["true"][..]), (outer, FLAT_MARKS[1], REMOVING)]);
             if depth + 1 < path.len() && ["before", "after"].contains(&name.as_str()) {
                 marks.insert((outer, "op", REMOVING));
             }
         }
     }
-    let marks = marks.iter().map(|&(outer, name, set)| ([outer, &[name.into()]].concat(), set));
-    let is_kept = marks.clone().any(|(mark, _)| paths.clone().any(|path| path == mark));
-    marks.filter(|_| !is_kept).collect()
+    marks.iter().map(|&(outer, name, set)| ([outer, &[name.into()]].concat(), set)).collect()
 }

@@ -3,16 +3,28 @@
 //! Kafka purges a tombstone `delete.retention.ms` after it was written, at the earliest. The gap that this leaves looks
 //! like that of any superseded record. So the table keeps a time for each partition, as the offset of one more producer:
 //! whatever was written before that time is saved. A gap is harmless while that time is recent enough.
+//!
+//! With `--whole-before` any superseded record may be a deletion, and Kafka may take that at once. But it takes a key's
+//! earlier records first, so a gap is harmless too if it was there before the table read anything.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use chrono::Utc;
+use krafka::consumer::IsolationLevel::ReadCommitted;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Partition, cluster::Cluster, progress::Progress, reader::Chunk, topic::Topic};
+use super::{
+    Partition, cluster::Cluster, mapping::lacks_its_time, progress::Progress, reader::Chunk,
+    scan::Scan, topic::Topic,
+};
 
 const NOTE_EVERY: Duration = Duration::from_secs(60);
+/// So many of the gaps that a topic has at the start are remembered, which takes 256 MiB.
+const MOST_GAPS: usize = 16 << 20;
+/// The last saved record is sought among so many offsets.
+const LAST_OFFSETS: u64 = 1000;
 
 /// For each partition, a time and the end that its log had then.
 type Ends = BTreeMap<Partition, (u64, u64)>;
@@ -25,9 +37,49 @@ pub struct Compaction {
     /// Whether a record that a later one supersedes may be a deletion too.
     pub needs_every_record: bool,
     pub skip_deleted: bool,
+    /// For each partition, the gaps that it had before any of it was read, in order.
+    pub first_gaps: Mutex<BTreeMap<Partition, Vec<Range<u64>>>>,
 }
 
 impl Compaction {
+    /// Looks through those of these partitions, or of all, that the table has not read. It must come before they are read.
+    pub async fn find_first_gaps(&self, wanted: Option<&[Partition]>) -> Result<()> {
+        let Self { cluster, topic, table, .. } = self;
+        if !self.needs_every_record || self.kept_ms().await?.is_none() {
+            return Ok(());
+        }
+        let mut room = MOST_GAPS;
+        for partition in (0..topic.partitions).filter(|it| wanted.is_none_or(|of| of.contains(it)))
+        {
+            let last = topic.fingerprint_producer(partition);
+            if cluster.offset(table, &last).await? > 0 {
+                continue;
+            }
+            tracing::info!("partition {partition}: looking for the gaps that compaction has left");
+            let mut next = topic.starts(&[partition]).await?[&partition];
+            let end = topic.stable_ends(&[partition]).await?[&partition];
+            let scan = Scan::of(topic, partition, next..end, ReadCommitted).await?;
+            let mut gaps = Vec::new();
+            while gaps.len() < room {
+                if scan.has_ended().await {
+                    gaps.push(next..end);
+                    break;
+                }
+                let Some(records) = scan.poll().await? else { break };
+                for offset in records.iter().map(|it| it.offset as u64) {
+                    gaps.extend((next < offset).then_some(next..offset));
+                    next = offset + 1;
+                }
+            }
+            // A rival may have begun meanwhile.
+            if cluster.offset(table, &last).await? == 0 {
+                room = room.saturating_sub(gaps.len());
+                self.first_gaps.lock().insert(partition, gaps);
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if a gap in these chunks may have held the deletion of a saved row.
     pub async fn check(&self, round: &[Chunk]) -> Result<()> {
         let Self { cluster, topic, table, .. } = self;
@@ -40,18 +92,53 @@ impl Compaction {
             if offset(&topic.fingerprint_producer(*partition)) == 0 {
                 // No row is saved yet, so no deletion can have been missed.
                 cluster.raise(table, &producer, now_ms()).await?;
-            } else if let Some((setting, kept_ms)) = kept_ms {
+            } else if let Some((setting, kept_ms)) = kept_ms
+                && from + unsaved as u64 + self.first_missing(*partition, from..read.end) < read.end
+            {
+                if offset(&producer) == 0 {
+                    let time = self.time_before(*partition, from).await?;
+                    cluster.raise(table, &producer, time).await?;
+                }
+                let way_in = match self.needs_every_record {
+                    true => "Set that above the length of an outage, and read",
+                    false => "Read",
+                };
                 ensure!(
-                    from + unsaved as u64 >= read.end
-                        || now_ms() < offset(&producer).saturating_add(kept_ms),
-                    "topic {:?}, partition {partition}: there are gaps after offset {from}, and the table has not \
-                     been up to date within the topic's {setting}. Kafka may have purged deletions unread. \
-                     Read the topic into an empty table, or add --skip-deleted to go on without them",
+                    now_ms() < cluster.offset(table, &producer).await?.saturating_add(kept_ms),
+                    "topic {:?}, partition {partition}: there are gaps after offset {from}, and the table is not \
+                     known to have been up to date within the topic's {setting}. Kafka may have purged deletions \
+                     unread. {way_in} the topic into an empty table, or go on without them by one run with \
+                     --skip-deleted --stop-at-end",
                     topic.name,
                 );
             }
         }
         Ok(())
+    }
+
+    /// How many of these offsets had no record before any was read.
+    fn first_missing(&self, partition: Partition, offsets: Range<u64>) -> u64 {
+        let all = self.first_gaps.lock();
+        let gaps = all.get(&partition).map_or(&[][..], Vec::as_slice);
+        let gaps = gaps[gaps.partition_point(|it| it.end <= offsets.start)..].iter();
+        let within =
+            |it: &Range<u64>| it.end.min(offsets.end).saturating_sub(it.start.max(offsets.start));
+        gaps.take_while(|it| it.start < offsets.end).map(within).sum()
+    }
+
+    /// The time of the last record below an offset, or 0 if that is not known. It serves a table that has kept no time.
+    async fn time_before(&self, partition: Partition, offset: u64) -> Result<u64> {
+        let start = self.topic.starts(&[partition]).await?[&partition];
+        let offsets = offset.saturating_sub(LAST_OFFSETS).max(start)..offset;
+        let scan = Scan::of(&self.topic, partition, offsets, ReadCommitted).await?;
+        let mut last = None;
+        while !scan.has_ended().await {
+            let Some(mut records) = scan.poll().await? else { break };
+            last = records.pop().or(last);
+        }
+        let time =
+            last.filter(|it| !lacks_its_time(it)).and_then(|it| it.timestamp.try_into().ok());
+        Ok(time.filter(|&it| it <= now_ms()).unwrap_or(0))
     }
 
     /// Keeps the partitions' times current, and returns only if that fails.

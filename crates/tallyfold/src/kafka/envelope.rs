@@ -8,7 +8,7 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::{
     array::{Array, AsArray, BooleanArray, RecordBatch, make_comparator},
     compute::{SortOptions, interleave_record_batch},
@@ -18,6 +18,7 @@ use tallyfold_model::{Column, ColumnType, TableSpec};
 use tallyfold_sql::Planner;
 
 use super::{
+    changes::Change,
     decoder::{RecordFormat, Refusal},
     mapping::{Envelope, Mapping},
     registry::{Schemas, framed},
@@ -29,15 +30,8 @@ use crate::{
     load::{column_named, members},
 };
 
-const KEY_ADVICE: &str = "Kafka's key must give the table's whole primary key. Say how with --field, --transform or \
-                          --integer-keys, or add --whole-before if Debezium's \"before\" is the whole row";
-
-#[derive(Clone, Copy, PartialEq)]
-enum Change {
-    Insertion,
-    Update,
-    Deletion,
-}
+const KEY_ADVICE: &str = "Kafka's key must give the table's whole primary key. Say how with --field, --transform, \
+                          --integer-keys or --schema-registry, or add --whole-before if Debezium's \"before\" is the whole row";
 
 pub struct Changes {
     table: TableSpec,
@@ -49,6 +43,8 @@ pub struct Changes {
     row: Staging,
     /// It reads the key and the version of the row that a record changes.
     identity: Staging,
+    /// With `--whole-before`, it reads the same of the row that an update leaves.
+    new_identity: Option<Staging>,
 }
 
 impl Changes {
@@ -65,10 +61,19 @@ impl Changes {
             deleted.filter(|it| it.column_type == ColumnType::Boolean && !key.contains(&it.name));
         let deleted =
             &deleted.context("--deleted-column must name a BOOLEAN column outside the key")?.name;
+        // A deletion has these of its own, and they are later than its row's.
+        let ordered = ["@timestamp", "@offset"].map(|it| mapping.columns_that_read(it));
+        let ordered = ordered.into_iter().flatten().filter_map(|it| column_named(spec, it));
+        let ordered = Vec::from_iter(ordered.map(|it| &it.name));
+        if let Some(name) = ordered.iter().find(|it| key.contains(it)) {
+            bail!(
+                "the primary key's column {name:?} reads @timestamp or @offset, so no deletion would name its row. \
+                 Take it from a field of Kafka's key, or use a table whose primary key lacks it"
+            );
+        }
         if let Some(version) = version_column {
-            let mut timed = mapping.columns_that_read("@timestamp");
             ensure!(
-                timed.any(|it| column_named(spec, it) == column_named(spec, version)),
+                ordered.contains(&version),
                 "a deletion has no value for the version column, and would not count; {}",
                 from_time(version)
             );
@@ -98,17 +103,16 @@ impl Changes {
             true => within("before"),
             false => Mapping { root: Vec::new(), is_of_keys: true, ..mapping.clone() },
         };
-        let identity = Mapping { ignore_extra_fields: true, ..identity };
         let names_row = |name: &str| key.iter().chain(version_column).any(|it| it == name);
+        let naming = |mapping| {
+            let mapping = Mapping { ignore_extra_fields: true, key_parts: key.clone(), ..mapping };
+            Staging::new(planner, &without_defaults(spec, names_row), mapping, names_row)
+        };
         let changes = Self {
             operation,
             row: Staging::new(planner, &without_defaults(spec, |it| it == deleted), row, |_| true)?,
-            identity: Staging::new(
-                planner,
-                &without_defaults(spec, names_row),
-                identity,
-                names_row,
-            )?,
+            identity: naming(identity)?,
+            new_identity: whole_before.then(|| naming(within("after"))).transpose()?,
             table: spec.clone(),
             deleted_column: deleted.clone(),
             whole_before,
@@ -131,20 +135,33 @@ impl Changes {
         schemas: &Schemas,
         records: &[ConsumerRecord],
     ) -> Result<RecordBatch, Refusal> {
-        let changes = self.changes(format, schemas, records)?;
-        let all_but = |left_out: Option<Change>| {
-            records.iter().zip(&changes).filter(move |it| Some(*it.1) != left_out).map(|it| it.0)
-        };
-        let nameless = self.whole_before.then_some(Change::Insertion);
+        let mut changes = self.changes(format, schemas, records)?;
+        let with_rows = records.iter().zip(&changes).filter(|it| it.1.has_row()).map(|it| it.0);
+        let rows = self.row.read_changes(format, schemas, with_rows);
+        let rows = rows.and_then(|(rows, removals)| Ok((self.marked(rows, false)?, removals)));
+        let (rows, removals) = rows.map_err(|why| match (records, &changes[..]) {
+            ([record], [Change::Update]) if !self.keeps_its_key(format, schemas, record) => {
+                Refusal { why: format!("it may delete its old key, and {why}"), stops: true }
+            }
+            _ => why.into(),
+        })?;
+        for (change, removal) in changes.iter_mut().filter(|it| it.has_row()).zip(removals) {
+            *change = removal.unwrap_or(*change);
+        }
+        if changes.contains(&Change::Truncation) {
+            let why = "the source was truncated; remove its rows from the table too".into();
+            return Err(Refusal { why, stops: true });
+        }
+        let is_named =
+            |change| !self.whole_before || matches!(change, Change::Update | Change::Deletion);
         let stop = |why: String| match self.whole_before {
             true => Refusal { why: format!("its \"before\" names no row: {why}"), stops: true },
             false => {
                 Refusal { why: format!("its key names no row: {why}\n{KEY_ADVICE}"), stops: true }
             }
         };
-        let rows = self.row.read(format, schemas, all_but(Some(Change::Deletion)))?;
-        let rows = self.marked(rows, false)?;
-        let deletions = self.identity.read(format, schemas, all_but(nameless));
+        let named = records.iter().zip(&changes).filter(|it| is_named(*it.1)).map(|it| it.0);
+        let deletions = self.identity.read(format, schemas, named);
         let deletions = deletions.and_then(|it| self.marked(it, true)).map_err(stop)?;
 
         let comparator =
@@ -153,8 +170,8 @@ impl Changes {
         let comparators = comparators.map_err(|error| error.to_string())?;
         let (mut next_rows, mut next_deletions, mut places) = (0.., 0.., Vec::new());
         for &change in &changes {
-            let row = (change != Change::Deletion).then(|| next_rows.next()).flatten();
-            let mut deletion = (Some(change) != nameless).then(|| next_deletions.next()).flatten();
+            let row = change.has_row().then(|| next_rows.next()).flatten();
+            let mut deletion = is_named(change).then(|| next_deletions.next()).flatten();
             if let Some((row, named)) = row.zip(deletion) {
                 match comparators.iter().position(|compare| compare(row, named).is_ne()) {
                     None => deletion = None,
@@ -170,33 +187,54 @@ impl Changes {
             .map_err(|error| error.to_string())?)
     }
 
+    /// Whether an update is known to leave its row under the same key, whatever else is wrong with it.
+    fn keeps_its_key(
+        &self,
+        format: RecordFormat,
+        schemas: &Schemas,
+        update: &ConsumerRecord,
+    ) -> bool {
+        let Some(new_identity) = &self.new_identity else { return true };
+        let key = |staging: &Staging| {
+            let mut columns = staging.read(format, schemas, [update]).ok()?;
+            columns.retain(|it| self.key.contains(&it.0));
+            Some(columns)
+        };
+        key(&self.identity).is_some_and(|old| Some(old) == key(new_identity))
+    }
+
     fn changes(
         &self,
         format: RecordFormat,
         schemas: &Schemas,
         records: &[ConsumerRecord],
-    ) -> Result<Vec<Change>, Refusal> {
+    ) -> Result<Vec<Change>, String> {
+        let by_value =
+            |it: &ConsumerRecord| it.value.as_ref().map_or(Change::Tombstone, |_| Change::Update);
+        let mut changes = Vec::from_iter(records.iter().map(by_value));
+        let Some(operation) = &self.operation else { return Ok(changes) };
         let valued = records.iter().filter(|it| it.value.is_some());
-        let operations = self.operation.as_ref().map(|it| it.read(format, schemas, valued));
-        let operations = operations.transpose().map_err(|why| {
+        let (operations, removals) = operation.read_changes(format, schemas, valued).map_err(|why| {
             format!("{why}; Debezium's events have a field \"op\", and those within a \"payload\" take --format connect")
         })?;
-        let mut operations = operations.iter().flat_map(|it| it[0].1.as_string::<i32>());
-        let change = |it: &ConsumerRecord| match it.value.as_ref().map(|_| operations.next()) {
-            Some(None | Some(Some("u"))) => Ok(Change::Update),
-            Some(Some(Some("c" | "r"))) => Ok(Change::Insertion),
-            None | Some(Some(Some("d"))) => Ok(Change::Deletion),
-            Some(Some(Some("t"))) => Err(Refusal {
-                why: "the source was truncated; remove its rows from the table too".into(),
-                stops: true,
-            }),
-            Some(Some(other)) => Err(format!(
-                "Debezium's operation {:?} is no change of one row",
-                other.unwrap_or_default()
-            )
-            .into()),
-        };
-        records.iter().map(change).collect()
+        let mut operations = operations[0].1.as_string::<i32>().iter();
+        for (change, removal) in changes.iter_mut().filter(|it| it.has_row()).zip(removals) {
+            *change = match removal {
+                Some(removal) => removal,
+                None => match operations.next().flatten().unwrap_or_default() {
+                    "c" | "r" => Change::Insertion,
+                    "u" => Change::Update,
+                    "d" => Change::Deletion,
+                    "t" => Change::Truncation,
+                    other => {
+                        return Err(format!(
+                            "Debezium's operation {other:?} is no change of one row"
+                        ));
+                    }
+                },
+            };
+        }
+        Ok(changes)
     }
 
     /// A row that has the mark as a field of its own keeps that.
@@ -238,6 +276,7 @@ fn without_defaults(table: &TableSpec, is_meant: impl Fn(&str) -> bool) -> Table
 pub fn key_of<'r>(
     record: &'r ConsumerRecord,
     values: RecordFormat,
+    schemas: &Schemas,
     mapping: &Mapping,
 ) -> Result<(RecordFormat, Cow<'r, [u8]>), String> {
     let key = record.key.as_deref().ok_or("it has none")?;
@@ -249,7 +288,10 @@ pub fn key_of<'r>(
         return plain(&number.map_err(|_| "it has neither 4 bytes nor 8")?.to_string());
     }
     let text = match framed(key) {
-        Some(_) if values.has_registry() => return Ok((values, key.into())),
+        Some((id, _)) if values.has_registry() || schemas.get(&id).is_some_and(|it| it.is_ok()) => {
+            // The schema itself says whether it is Avro or Protobuf.
+            return Ok((RecordFormat::Avro, key.into()));
+        }
         framed => framed.map_or(key, |(_, rest)| rest),
     };
     let text = str::from_utf8(text).ok().filter(|it| !it.contains('\0')).ok_or("it is not text")?;

@@ -5,7 +5,7 @@ use jiff::{SignedDuration, Timestamp, civil::DateTime};
 use krafka::{ConsumerRecord, TimestampType};
 use tallyfold_model::{Column, TableSpec};
 
-use super::changes::check_is_given;
+use super::changes::{FLAT_MARKS, check_is_given};
 use crate::load::column_named;
 
 /// The memory that the rows of one body may take.
@@ -53,6 +53,9 @@ pub struct Mapping {
     /// Whether it reads the records' keys instead of their values.
     #[arg(skip)]
     pub is_of_keys: bool,
+    /// The columns of the primary key, and the inputs of their transforms. A key that is one value fills no other.
+    #[arg(skip)]
+    pub key_parts: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -128,7 +131,8 @@ impl Mapping {
         match records.iter().find(|record| takes_time && lacks_its_time(record)) {
             Some(record) => bail!(
                 "offset {}: the topic has message.timestamp.type=LogAppendTime, and @timestamp cannot \
-                 read the broker's time. Take the time from a field of the records",
+                 read the broker's time. Take the time from a field of the records. A version may come from \
+                 @offset if the topic has one partition; otherwise use a table without a version column",
                 record.offset
             ),
             None => Ok(()),
@@ -221,9 +225,10 @@ impl Mapping {
         if levels[0].is_none() {
             // A key that is one value stands for the only field that names a row.
             columns.retain(|it| it.1.path().is_none());
-            let open = Vec::from_iter(
-                table.columns.iter().filter(|it| columns.iter().all(|of| of.0 != *it)),
-            );
+            let is_taken = columns.iter().any(|it| it.1 == Source::Kafka(Attribute::Key));
+            let parts = table.columns.iter().filter(|it| self.key_parts.contains(&it.name));
+            let open = parts.filter(|it| !is_taken && columns.iter().all(|of| of.0 != *it));
+            let open = Vec::from_iter(open);
             columns.extend(open.iter().map(|&it| (it, Source::Path(Vec::new()))));
             let why = "it is no object with a field for each column";
             return (self.is_of_keys && open.len() < 2)
@@ -245,6 +250,16 @@ impl Mapping {
                 let rival = columns.iter().position(|it| Some(it.0) == column);
                 is_used |= is_read || column.is_some() && rival.is_none();
                 match (column, rival) {
+                    // It may be the item's own, or stand for one that this record has left out.
+                    (Some(Column { name, .. }), None)
+                        if depth > 0 && self.paths().any(|it| it == path) =>
+                    {
+                        return Err(format!(
+                            "the column {name:?} may or may not be meant for a field that a transform reads; \
+                             choose with --field {name}={} or --field {name}={field}",
+                            path.join(".")
+                        ));
+                    }
                     (Some(column), None) => columns.push((column, Source::Path(path))),
                     _ if is_read => {}
                     (Some(Column { name, .. }), Some(at)) if at >= mapped => {
@@ -253,6 +268,7 @@ impl Mapping {
                         ));
                     }
                     _ if self.ignore_extra_fields => {}
+                    _ if self.envelope.is_some() && FLAT_MARKS.contains(&&**field) => {}
                     _ => return Err(fills_no_column(&path.join("."))),
                 }
             }

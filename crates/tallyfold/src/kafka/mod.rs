@@ -130,6 +130,9 @@ async fn consume(args: Args) -> Result<()> {
     let topic = Topic::connect(&args.brokers, args.security.config()?, args.topic, name).await?;
     let topic = Arc::new(topic);
     unguarded::check(&cluster, &topic, &decoder, &args.reading).await?;
+    if !topic.is_only_log_of(cluster.offsets(&args.table).await?.keys()) {
+        decoder.check_takes_several_logs()?;
+    }
     let compaction = has_deletions.then(|| {
         Arc::new(Compaction {
             cluster: cluster.clone(),
@@ -138,8 +141,12 @@ async fn consume(args: Args) -> Result<()> {
             progress: progress.clone(),
             needs_every_record: whole_before,
             skip_deleted: args.reading.skip_deleted,
+            first_gaps: Mutex::default(),
         })
     });
+    if let Some(compaction) = &compaction {
+        compaction.find_first_gaps(args.reading.partitions.as_deref()).await?;
+    }
     let writer = Writer {
         cluster: cluster.clone(),
         topic: topic.clone(),

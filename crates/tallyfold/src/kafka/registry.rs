@@ -21,6 +21,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const NO_SUCH_SCHEMA: u64 = 40403;
 /// A schema may import so many others, also by way of those.
 const MOST_IMPORTS: usize = 256;
+/// There may be so many ways to choose among the versions of those.
+const MOST_BUILDS: usize = 64;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -41,7 +43,8 @@ pub struct Args {
 
 pub enum Schema {
     Avro(Arc<avro::Shape>),
-    Protobuf(protobuf::Schema),
+    /// It has a build for each choice among the versions of its imports.
+    Protobuf(Vec<protobuf::Schema>),
 }
 
 impl Schema {
@@ -50,7 +53,35 @@ impl Schema {
             .map(Self::Avro)
             .ok_or_else(|| "it refers to itself, or is malformed".into())
     }
+
+    /// A choice of versions that does not compile is not the producer's. The errors are as [`protobuf::Schema::new`] has them.
+    pub fn of_protobuf(
+        text: &str,
+        imports: &Imports,
+        count_map_entries: Option<bool>,
+    ) -> Result<Result<Self, String>> {
+        let count = imports.values().fold(1, |count, it| it.len().saturating_mul(count));
+        if count > MOST_BUILDS {
+            return Ok(Err("its imports name too many versions of the same files".into()));
+        }
+        let (mut builds, mut failure) = (Vec::new(), String::new());
+        for mut choice in 0..count {
+            let mut chosen = BTreeMap::new();
+            for (name, versions) in imports {
+                chosen.insert(name.clone(), versions[choice % versions.len()].clone());
+                choice /= versions.len();
+            }
+            match protobuf::Schema::new(text.into(), chosen, count_map_entries)? {
+                Ok(build) => builds.push(build),
+                Err(why) => failure = why,
+            }
+        }
+        Ok(if builds.is_empty() { Err(failure) } else { Ok(Self::Protobuf(builds)) })
+    }
 }
+
+/// The texts that each imported file may have, by its name.
+pub type Imports = BTreeMap<String, Vec<String>>;
 
 /// Schemas by their ids, or why they cannot be read. That makes each of their records a bad one.
 pub type Schemas = BTreeMap<u32, Arc<Result<Schema, String>>>;
@@ -138,24 +169,20 @@ impl Registry {
         Ok(Some(match schema_type.as_deref().unwrap_or("AVRO") {
             "AVRO" if references.is_empty() => Schema::of_avro(&schema),
             "AVRO" => Err("it refers to other schemas".into()),
-            "PROTOBUF" => match self.imports(references).await? {
-                Ok(imports) => protobuf::Schema::new(schema, imports, self.count_map_entries)?
-                    .map(Schema::Protobuf),
-                Err(why) => Err(why),
-            },
+            "PROTOBUF" => {
+                let imports = self.imports(references).await?;
+                Schema::of_protobuf(&schema, &imports, self.count_map_entries)?
+            }
             other => Err(format!("its type is {other}")),
         }))
     }
 
-    /// The text of each schema that a schema's references lead to, by its name, or why that is in doubt. A producer is
-    /// built with one version of each, so the one that the schema names itself wins.
-    async fn imports(
-        &self,
-        own: Vec<Reference>,
-    ) -> Result<Result<BTreeMap<String, String>, String>> {
+    /// The schemas that a schema's references lead to. A producer is built with one version of each, so the one that
+    /// the schema names itself wins.
+    async fn imports(&self, own: Vec<Reference>) -> Result<Imports> {
         let own_names = BTreeSet::from_iter(own.iter().map(|it| it.name.clone()));
         let (mut waiting, mut seen, mut imports) =
-            (VecDeque::from(own), BTreeSet::new(), BTreeMap::new());
+            (VecDeque::from(own), BTreeSet::new(), Imports::new());
         while let Some(Reference { name, subject, version }) =
             waiting.pop_front().filter(|_| seen.len() < MOST_IMPORTS)
         {
@@ -168,14 +195,13 @@ impl Registry {
             let found = self.get(&path).await.and_then(|it| it.context("it is missing"));
             let Registered { schema, references, .. } =
                 found.with_context(|| format!("its import {name:?}"))?;
-            if *imports.entry(name.clone()).or_insert_with(|| schema.clone()) != schema {
-                return Ok(Err(format!(
-                    "its imports name two versions of {name:?}; let it name one itself"
-                )));
+            let versions = imports.entry(name).or_default();
+            if !versions.contains(&schema) {
+                versions.push(schema);
             }
             waiting.extend(references.unwrap_or_default());
         }
-        Ok(Ok(imports))
+        Ok(imports)
     }
 
     async fn get(&self, path: &str) -> Result<Option<Registered>> {

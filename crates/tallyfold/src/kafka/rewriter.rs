@@ -8,9 +8,9 @@ use krafka::ConsumerRecord;
 use tallyfold_model::{Column, ColumnType, TableSpec};
 
 use super::{
-    changes::{Mark, check_is_given, deletion_marks},
+    changes::{Change, Mark, check_is_given, deletion_marks},
     logical::Logical,
-    mapping::{Mapping, Source, check_size},
+    mapping::{Envelope, Mapping, Source, check_size},
 };
 
 pub type Fields<'a, V> = Vec<(Cow<'a, str>, V)>;
@@ -59,6 +59,15 @@ impl<'a, V: Value<'a>> Level<'a, V> {
             (found, _) => Ok(found),
         }
     }
+
+    /// Those of these marks which say that the row was removed, each with how.
+    fn removals<'m>(&self, marks: &'m [Mark]) -> impl Iterator<Item = (&'m [String], Change)> {
+        marks.iter().filter_map(|(path, values)| {
+            let value = self.at(path).ok()??.json(ColumnType::Text).ok()?;
+            let value = values.iter().find(|it| **it == value.trim_matches('"'))?;
+            Some((&path[..], if *value == "t" { Change::Truncation } else { Change::Deletion }))
+        })
+    }
 }
 
 /// What the fields of a level fill, together with those around it.
@@ -75,12 +84,28 @@ pub struct Rewriter<'t> {
     names: Vec<Option<Vec<String>>>,
     /// One for each of those levels.
     matches: Vec<Match<'t>>,
+    /// The marks that make a record its key's deletion, by their paths from the record itself.
+    deleting: Vec<Mark>,
     pub lines: String,
+    /// With `--envelope`, what each value removes instead of giving a line, if anything.
+    pub removals: Vec<Option<Change>>,
 }
 
 impl<'t> Rewriter<'t> {
     pub fn new(table: &'t TableSpec, mapping: &'t Mapping) -> Self {
-        Self { table, mapping, names: Vec::new(), matches: Vec::new(), lines: String::new() }
+        let any_field = [String::new()];
+        let paths = mapping.paths().chain([&any_field[..]]);
+        let paths = Vec::from_iter(paths.map(|it| [&mapping.root, it].concat()));
+        let is_row = mapping.envelope == Some(Envelope::Upsert) && !mapping.is_of_keys;
+        Self {
+            table,
+            mapping,
+            names: Vec::new(),
+            matches: Vec::new(),
+            deleting: deletion_marks(paths.iter().filter(|_| is_row).map(Vec::as_slice)),
+            lines: String::new(),
+            removals: Vec::new(),
+        }
     }
 
     /// Adds a line for each row in a value.
@@ -90,6 +115,15 @@ impl<'t> Rewriter<'t> {
         value: impl Value<'a>,
     ) -> Result<(), String> {
         let (root, whole) = (&self.mapping.root, Level::of(value));
+        if self.mapping.envelope.is_some() && !self.mapping.is_of_keys {
+            let marked = whole.removals(&self.deleting).map(|it| it.1);
+            let removal = marked.max_by_key(|&it| it == Change::Truncation);
+            let removal = removal.or(value.is_null().then_some(Change::Tombstone));
+            self.removals.push(removal);
+            if removal.is_some() {
+                return Ok(());
+            }
+        }
         if root.is_empty() {
             return self.push_rows(record, &mut vec![whole]);
         }
@@ -113,15 +147,12 @@ impl<'t> Rewriter<'t> {
         let Self { table, mapping, .. } = *self;
         let (depth, outer) = (levels.len() - 1, &levels[levels.len() - 1]);
         self.match_fields(depth, outer)?;
-        for (mark, values) in &self.matches[depth].marks {
-            let value = outer.at(mark).ok().flatten().and_then(|it| it.json(ColumnType::Text).ok());
-            if value.is_some_and(|it| values.contains(&it.trim_matches('"'))) {
-                return Err(format!(
-                    "the field {0:?} says that its row was deleted, and the consumer cannot delete it; \
-                     keep that mark in a column, with --field COLUMN={0}",
-                    mark.join(".")
-                ));
-            }
+        if let Some((mark, _)) = outer.removals(&self.matches[depth].marks).next() {
+            return Err(format!(
+                "the field {0:?} says that its row was deleted; save that with --envelope upsert, \
+                 or keep the mark in a column, with --field COLUMN={0}",
+                mark.join(".")
+            ));
         }
         let Some(name) = mapping.unnest.get(depth) else { return self.push_line(record, levels) };
         let array = match outer.at(std::slice::from_ref(name))? {
@@ -156,8 +187,12 @@ impl<'t> Rewriter<'t> {
             self.names
                 .push(level.fields.is_some().then(|| level.names().map(String::from).collect()));
             let columns = self.mapping.columns(self.table, &self.names)?;
-            let marks =
-                deletion_marks(columns.iter().filter(|_| depth == 0).filter_map(|it| it.1.path()));
+            let paths = || columns.iter().filter(|_| depth == 0).filter_map(|it| it.1.path());
+            let mut marks = deletion_marks(paths());
+            // A row that keeps its mark in a column says itself that it was deleted.
+            if marks.iter().any(|(mark, _)| paths().any(|path| path == mark)) {
+                marks.clear();
+            }
             let columns =
                 columns.into_iter().map(|(it, from)| (it, from, quoted(&it.name))).collect();
             self.matches.push(Match { columns, marks });

@@ -14,11 +14,12 @@ use tallyfold_sql::{Formula, Planner};
 
 use super::{
     avro::Avro,
-    changes::check_values_are_given,
+    changes::{Change, check_values_are_given},
     decoder::{RecordFormat, reason},
     envelope::key_of,
     json,
     mapping::{LARGEST_ROWS_BYTES, Mapping, Source},
+    protobuf,
     registry::{Schema, Schemas, framed},
     rewriter::Rewriter,
 };
@@ -64,6 +65,9 @@ impl Staging {
                 });
             }
         }
+        let of_key = transforms.iter().filter(|it| mapping.key_parts.contains(&it.0));
+        let of_key = Vec::from_iter(of_key.flat_map(|it| &it.1.inputs).map(|it| input_name(it)));
+        mapping.key_parts.extend(of_key);
         for field in transforms.iter().flat_map(|(_, formula)| &formula.inputs) {
             let name = input_name(field);
             if !mapping.inputs.contains(&name) {
@@ -83,6 +87,16 @@ impl Staging {
         schemas: &Schemas,
         records: impl IntoIterator<Item = &'r ConsumerRecord>,
     ) -> Result<Columns, String> {
+        Ok(self.read_changes(format, schemas, records)?.0)
+    }
+
+    /// The same, and what each record removes instead of giving a row, if anything.
+    pub fn read_changes<'r>(
+        &self,
+        format: RecordFormat,
+        schemas: &Schemas,
+        records: impl IntoIterator<Item = &'r ConsumerRecord>,
+    ) -> Result<(Columns, Vec<Option<Change>>), String> {
         let mut rewriter = Rewriter::new(&self.table, &self.mapping);
         for record in records {
             self.rewrite(format, schemas, record, &mut rewriter)?;
@@ -100,7 +114,7 @@ impl Staging {
             let values = values.map_err(|error| format!("--transform {name}: {error}"))?;
             columns.push((name.clone(), values));
         }
-        Ok(columns)
+        Ok((columns, rewriter.removals))
     }
 
     fn rewrite(
@@ -111,7 +125,7 @@ impl Staging {
         rewriter: &mut Rewriter,
     ) -> Result<(), String> {
         let (format, bytes) = match self.mapping.is_of_keys {
-            true => key_of(record, format, &self.mapping)?,
+            true => key_of(record, format, schemas, &self.mapping)?,
             false => (format, Cow::Borrowed(record.value.as_deref().unwrap_or_default())),
         };
         let text = match (framed(&bytes), format.has_registry()) {
@@ -120,7 +134,7 @@ impl Staging {
             (None, true) => return Err("it does not begin with the id of a schema".into()),
             (Some((id, rest)), true) => match schema_of(id, schemas)? {
                 Schema::Avro(shape) => return rewriter.push(record, Avro::new(shape, rest)?),
-                Schema::Protobuf(schema) => schema.json(rest)?.into_bytes().into(),
+                Schema::Protobuf(builds) => self.json_by(builds, record, rest)?.into_bytes().into(),
             },
         };
         // A change is one row of one key.
@@ -128,6 +142,31 @@ impl Staging {
         json::for_each(&text, format == RecordFormat::Connect, are_many, |it| {
             rewriter.push(record, it)
         })
+    }
+
+    /// A Protobuf message as JSON, if all the builds of its schema that can read it give the same rows.
+    fn json_by(
+        &self,
+        builds: &[protobuf::Schema],
+        record: &ConsumerRecord,
+        message: &[u8],
+    ) -> Result<String, String> {
+        let rows = |text: &String| {
+            let mut rewriter = Rewriter::new(&self.table, &self.mapping);
+            json::for_each(text.as_bytes(), false, false, |it| rewriter.push(record, it)).ok()?;
+            Some(rewriter.lines)
+        };
+        let mut texts = Vec::from_iter(builds.iter().map(|it| it.json(message)));
+        texts.sort_by_key(Result::is_err);
+        let mut texts = texts.into_iter();
+        let first = texts.next().ok_or("its schema is empty")??;
+        match texts.flatten().all(|it| it == first || rows(&it) == rows(&first)) {
+            true => Ok(first),
+            false => Err(
+                "its schema's imports name two versions of a file, which give it different rows"
+                    .into(),
+            ),
+        }
     }
 }
 

@@ -33,6 +33,8 @@ pub struct Topic {
     pub name: String,
     /// How many brokers led its partitions at the start.
     pub leaders: i32,
+    /// How many partitions it had then.
+    pub partitions: Partition,
     /// A topic that is deleted and made again has another id, and its offsets mean other records.
     id: [u8; 16],
     /// How the names of its producers begin.
@@ -72,7 +74,8 @@ impl Topic {
         let leaders = BTreeSet::from_iter(described.partitions.iter().map(|it| it.leader))
             .len()
             .max(1) as i32;
-        Ok(Self { kafka, name, leaders, id: described.topic_id, consumer_name })
+        let partitions = described.partitions.len() as Partition;
+        Ok(Self { kafka, name, leaders, partitions, id: described.topic_id, consumer_name })
     }
 
     /// The producer under which a table keeps the batches and the offset of one partition.
@@ -199,6 +202,13 @@ impl Topic {
             self.name,
         );
         Ok(())
+    }
+
+    /// Whether it has one partition, and a table with these producers has read no other topic.
+    pub fn is_only_log_of<'a>(&self, producers: impl Iterator<Item = &'a String>) -> bool {
+        let own = &self.partitions_producer()[self.consumer_name.len()..];
+        self.partitions == 1
+            && producers.filter(|it| it.ends_with(":partitions")).all(|it| it.ends_with(own))
     }
 
     /// Fails if the brokers now have another topic under this name.

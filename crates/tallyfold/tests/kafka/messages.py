@@ -1,6 +1,6 @@
 """Messages with many points, and topics of changes. Protobuf is written by Google's library, from protoc's descriptors."""
 
-import datetime, json, pathlib, random, shlex, struct, tempfile, time
+import datetime, json, pathlib, random, shlex, struct, subprocess, tempfile, time
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from grpc_tools import protoc
@@ -122,13 +122,16 @@ def protobuf_is_read_with_the_version_of_an_import_that_it_names(pipe):
         return {"schemaType": "PROTOBUF", "references": references, "schema": 'syntax = "proto3";' + "".join(f'import "{it["name"]}";' for it in references) + text}
     registry.replies |= {"/subjects/common/versions/1": schema("message Reading { int32 wh = 1; }"),
                          "/subjects/common/versions/2": schema("message Reading { optional int32 wh = 1; }"),
-                         "/subjects/old/versions/1": schema("", ("common", 1)), "/subjects/new/versions/1": schema("", ("common", 2)),
+                         "/subjects/old/versions/1": schema("message Old { Reading reading = 1; }", ("common", 1)), "/subjects/new/versions/1": schema("", ("common", 2)),
                          "/schemas/ids/1": schema("message V { Reading reading = 1; }", ("common", 2), ("old", 1)),
                          "/schemas/ids/2": schema("message V { Reading reading = 1; }", ("old", 1), ("common", 2)),
-                         "/schemas/ids/3": schema("message V {}", ("old", 1), ("new", 1))}
-    it.send(struct.pack(">bI", 0, id) + b"\0\x0a\0" for id in (1, 2, 3))
-    same(it.drain("--format=protobuf", *registry.flags[1:], "--field=wh=reading.wh", "--dead-letter-table=imports_letters"), None)
-    same(it.rows("SELECT wh FROM imports LIMIT 9"), [[None], [None]])
+                         "/schemas/ids/3": schema("message V { Old old = 1; }", ("old", 1), ("new", 1))}
+    flags = "--format=protobuf", *registry.flags[1:], "--dead-letter-table=imports_letters"
+    it.send(struct.pack(">bI", 0, id) + b"\0\x0a\0" for id in (1, 2))
+    same(it.drain(*flags, "--field=wh=reading.wh"), None)
+    it.send(struct.pack(">bI", 0, 3) + message for message in (b"\0\x0a\2\x0a\0", b"\0\x0a\4\x0a\2\x08\7"))
+    same(it.drain(*flags, "--field=wh=old.reading.wh"), None)
+    same(it.rows("SELECT wh FROM imports ORDER BY 1 LIMIT 9"), [[7], [None], [None]])
     says(letters(it)[2], "two versions")
 
 
@@ -149,18 +152,24 @@ def debeziums_events_mark_what_was_deleted(pipe):
         same(it.drain(*options, *flags, f"--dead-letter-table={it.name}_letters"), None)
         same(contracts(it), [[1, "b", False], [2, None, True], [3, "c", False], [4, None, True]])
         same(sorted(letters(it)), [7, 10, 11])
-        send_pairs(it, [event("c", 5), {"json": event("t", 1), "connect": (None, None), "avro": (key({"meter_id": 2}), event("u", 1)[1])}[name], event("c", 6)])
-        says(it.drain(*options, *flags, f"--dead-letter-table={it.name}_letters"), "offset 13: ")
+        stop, why = {"json": (event("t", 1), "the source was truncated"), "connect": ((None, None), "its key names no row: it has none"),
+                     "avro": ((key({"meter_id": 2}), event("u", 1)[1]), 'its key names no row: its value has another "meter_id"')}[name]
+        send_pairs(it, [event("c", 5), stop, event("c", 6)])
+        says(it.drain(*options, *flags, f"--dead-letter-table={it.name}_letters"), f"offset 13: {why}")
         same([meter for meter, *_ in contracts(it)], [1, 2, 3, 4, 5])
 
 
 def an_envelope_needs_a_table_in_which_a_deletion_counts(pipe):
     flags = ["--envelope=upsert", "--deleted-column=deleted"]
     says(pipe("keyless", 1, CONTRACTS.replace(" PRIMARY KEY", "")).drain(*flags), "primary key")
-    it = pipe("versioned", 1, "(meter_id BIGINT PRIMARY KEY, supplier TEXT, deleted BOOLEAN, v TIMESTAMP) WITH (version_column = 'v')")
+    versioned = "(meter_id BIGINT PRIMARY KEY, supplier TEXT, deleted BOOLEAN, v {}) WITH (version_column = 'v')".format
+    says(pipe("two_logs", 2, versioned("BIGINT")).drain(*flags, "--field=v=@offset"), "no version")
+    unfit = pipe("unfit", 1, CONTRACTS)
+    send_pairs(unfit, [("two", None)])
+    says(unfit.drain(*flags, "--dead-letter-table=unfit_letters"), "offset 0: its key names no row")
+    it = pipe("versioned", 1, versioned("TIMESTAMP"))
     says(it.drain("--envelope=upsert", "--deleted-column=supplier"), "BOOLEAN")
     says(it.drain(*flags), "--field v=@timestamp")
-    says(it.drain(*flags, "--field=v=@offset"), "no version")
     send_pairs(it, [("1", {"meter_id": 1, "supplier": "a"}), ("2", {"meter_id": 2}), ('"1"', None), ("3", '[{"meter_id": 3}]'), ({"id": 2}, None)])
     says(it.drain(*flags, "--field=v=@timestamp", "--dead-letter-table=versioned_letters"), "offset 4: its key names no row")
     same(contracts(it), [[1, None, True], [2, None, False]])
@@ -170,10 +179,11 @@ def an_envelope_needs_a_table_in_which_a_deletion_counts(pipe):
 def a_gap_that_may_have_held_a_tombstone_stops_the_consumer(pipe):
     """The marker of a transaction leaves the same gap as a purged tombstone, and needs no wait for the cleaner."""
     flags = ["--envelope=upsert", "--deleted-column=deleted"]
-    for name, policy, kept_ms in ("purged", "compact", 1), ("unpurged", "compact", 86_400_000), ("uncompacted", "delete", 1):
+    for name, policy, kept_ms in ("purged", "compact", 1), ("unpurged", "compact", 86_400_000), ("uncompacted", "delete", 1), ("untimed", "compact", 86_400_000):
         it = pipe(name, 1, CONTRACTS, **{"cleanup.policy": policy, "delete.retention.ms": kept_ms})
         send_pairs(it, [("1", {"meter_id": 1})])
-        same(it.drain(*flags), None)
+        # Without --envelope the table keeps no time.
+        same(it.drain(*flags * (name != "untimed")), None)
         producer = it.producer(**{"transactional.id": name})
         producer.init_transactions(60)
         for meter in 2, 3:
@@ -187,6 +197,27 @@ def a_gap_that_may_have_held_a_tombstone_stops_the_consumer(pipe):
         same(len(contracts(it)), 3)
         offsets = json.loads(it.cluster.call("GET", f"/v1/tables/{name}/offsets", "", {})[1])["offsets"]
         assert max(noted["offset"] for noted in offsets if noted["producer"].endswith(":time")) >= began_ms
+
+
+def a_gap_that_is_older_than_the_table_is_harmless(pipe):
+    flags = ["--envelope=debezium", "--deleted-column=deleted", "--whole-before"]
+    it = pipe("first_gaps", 1, CONTRACTS, **{"cleanup.policy": "compact"})
+    producer = it.producer(**{"transactional.id": it.name})
+    producer.init_transactions(60)
+    def commit(meters):
+        producer.begin_transaction()
+        send_pairs(it, [(str(meter), {"op": "c", "after": {"meter_id": meter, "supplier": random.randbytes(500).hex()}}) for meter in meters], producer)
+        producer.commit_transaction(60)
+    for first in range(0, 8000, 500):
+        commit(range(first, first + 500))
+    # A successor is let in once the last marker is written.
+    producer = it.producer(**{"transactional.id": it.name})
+    producer.init_transactions(60)
+    subprocess.run(it.command("--stop-at-end", "--linger-ms=0", *flags), check=True, capture_output=True, timeout=120)
+    same(it.rows("SELECT count(*) FROM first_gaps"), [[8000]])
+    commit([1])
+    commit([2])
+    says(it.drain(*flags), "min.compaction.lag.ms")
 
 
 def points_and_deletions_count_once_while_consumers_are_killed(pipe):
@@ -224,5 +255,6 @@ TESTS = [
     debeziums_events_mark_what_was_deleted,
     an_envelope_needs_a_table_in_which_a_deletion_counts,
     a_gap_that_may_have_held_a_tombstone_stops_the_consumer,
+    a_gap_that_is_older_than_the_table_is_harmless,
     points_and_deletions_count_once_while_consumers_are_killed,
 ]

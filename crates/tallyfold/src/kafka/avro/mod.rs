@@ -167,16 +167,16 @@ mod tests {
             let shape = Shape::of(&format!(r#"{{"type": "bytes", {annotations}}}"#))?;
             let units_12345 = Avro::new(&shape, b"\x04\x30\x39").ok()?;
             let json = units_12345.json(ColumnType::Decimal { precision: 12, scale: 2 }).ok()?;
-            Some(format!("{:.2}", json.trim_matches('"').parse::<f64>().unwrap()))
+            Some(json.trim_matches('"').to_owned())
         };
         let avros = r#""logicalType": "decimal", "precision": 9"#;
         let connects = r#""connect.name": "org.apache.kafka.connect.data.Decimal""#;
         for (annotations, expected) in [
             (format!(r#"{avros}, "scale": 2"#), Some("123.45")),
             (format!(r#"{avros}, "scale": "2""#), Some("123.45")),
-            (format!(r#"{avros}, "scale": -1"#), Some("123450.00")),
+            (format!(r#"{avros}, "scale": -1"#), Some("123450")),
             (format!(r#"{connects}, "connect.parameters": {{"scale": "2"}}"#), Some("123.45")),
-            (avros.into(), Some("12345.00")),
+            (avros.into(), Some("12345")),
             (format!(r#"{avros}, "scale": 2.5"#), None),
             (r#""doc": "no decimal""#.into(), None),
             (connects.into(), None),

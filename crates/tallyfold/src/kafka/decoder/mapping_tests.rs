@@ -223,7 +223,16 @@ fn a_table_in_which_a_deletion_would_not_count_is_refused_at_once() {
     assert!(refusal("id* note! deleted", UPSERT).unwrap().contains("NOT NULL"));
     assert_eq!(refusal("id* note!=none deleted!", UPSERT), None);
     for flags in [&*format!("{UPSERT}|--field=version=@offset"), "--field=version=@offset"] {
-        assert!(refusal("id* version deleted", flags).unwrap().contains("no version"));
+        let decoder = decoder("id* version deleted", flags).unwrap();
+        assert!(decoder.check_takes_several_logs().unwrap_err().to_string().contains("no version"));
+    }
+    for flag in ["--field=ts=@timestamp", r#"--transform=ts=to_timestamp("@offset"::bigint)"#] {
+        assert!(
+            refusal("id* ts* deleted", &format!("{UPSERT}|{flag}"))
+                .unwrap()
+                .contains("no deletion")
+        );
+        assert_eq!(refusal("id* ts deleted", &format!("{UPSERT}|{flag}")), None);
     }
     let advice = from_time("version");
     let flags = format!("{UPSERT}|--transform={}", advice.rsplit('\'').nth(1).unwrap());
@@ -231,6 +240,88 @@ fn a_table_in_which_a_deletion_would_not_count_is_refused_at_once() {
     tombstone.timestamp = 1_772_366_400_001;
     let rows = decoder("id* version deleted", &flags).unwrap().read(&Schemas::new(), &[tombstone]);
     assert_eq!(array_value_to_string(&rows.unwrap()["version"], 0).unwrap(), "1772366400001");
+}
+
+#[test]
+fn a_deletion_that_has_a_value_deletes_its_key() {
+    let read = |flags: &str, value| read_json("id* kw deleted", flags, &[("7", value)]);
+    assert_eq!(read(UPSERT, r#"{"id": 7, "kw": 1, "__deleted": "false"}"#), "7,1,false");
+    for value in
+        [r#"{"id": 0, "kw": "x", "y": 0, "__deleted": "true"}"#, r#"{"__op": "d"}"#, "null"]
+    {
+        assert_eq!(read(UPSERT, value), "7,,true", "{value}");
+    }
+    assert_eq!(read(UPSERT, r#"{"__deleted": true, "__op": "t"}"#), "stop");
+    assert_eq!(read(&format!("{UPSERT}|--root=after"), r#"{"op": "d", "after": null}"#), "7,,true");
+    let null = r#"{"schema": null, "payload": null}"#;
+    assert_eq!(read(&format!("{UPSERT}|--format=connect"), null), "7,,true");
+    assert_eq!(read(&format!("{DEBEZIUM}|--format=connect"), null), "7,,true");
+    assert_eq!(read(&format!("{DEBEZIUM}|--format=connect|--whole-before"), null), "");
+    let mixed =
+        [("1", r#"{"id": 1}"#), ("2", r#"{"__op": "d"}"#), ("3", ""), ("4", r#"{"id": 4}"#)];
+    assert_eq!(read_json("id* deleted", UPSERT, &mixed), "1,false 2,true 3,true 4,false");
+    let union = vec![Schema::of_avro(r#"["null", "long"]"#).unwrap()];
+    let flags = format!("{UPSERT}|--format=avro");
+    assert_eq!(self::read("id* deleted", &flags, union, &[(b"7", b"\0\0\0\0\x01\0")]), "7,true");
+}
+
+#[test]
+fn an_items_field_that_a_transform_reads_is_not_taken_for_the_records() {
+    let flags = "--unnest=points|--transform=point=points.id::int";
+    let values = [r#"{"id": 1, "points": [{"id": 5}]}"#, r#"{"points": [{"id": 6}]}"#];
+    let read = |flags: &str| read_json("id point", flags, &values.map(|it| ("", it)));
+    assert_eq!(read(flags), "1,5 bad");
+    assert_eq!(read(&format!("{flags}|--field=id=id")), "1,5 ,6");
+    assert_eq!(read(&format!("{flags}|--field=id=points.id|--ignore-extra-fields")), "5,5 6,6");
+}
+
+#[test]
+fn a_plain_key_fills_one_part_of_the_primary_key_and_nothing_else() {
+    let version = r#"--transform=version=coalesce(changed::bigint, "@offset"::bigint + 100)"#;
+    for id in ["", "|--field=id=@key", "|--transform=id=number::int"] {
+        let flags = format!("{UPSERT}|{version}{id}");
+        assert_eq!(read_json("id* version deleted", &flags, &[("7", "")]), "7,100,true", "{id}");
+    }
+    let flags = format!("{UPSERT}|--field=id=@key");
+    assert_eq!(read_json("id* register* deleted", &flags, &[("2", "")]), "stop");
+}
+
+#[test]
+fn a_bad_update_is_put_aside_only_if_it_keeps_its_key() {
+    let read = |after: &str| {
+        let event = format!(r#"{{"op": "u", "before": {{"id": 7}}, "after": {after}}}"#);
+        read_json("id* kw deleted", &format!("{DEBEZIUM}|--whole-before"), &[("", &event)])
+    };
+    let afters = [r#"{"id": 7, "kw": "x"}"#, r#"{"id": 8, "kw": "x"}"#, r#"{"id": "x"}"#, "null"];
+    assert_eq!(afters.map(read), ["bad", "stop", "stop", "stop"]);
+}
+
+#[test]
+fn a_key_may_be_avro_beside_a_value_of_json() {
+    let key = b"\0\0\0\0\x01\x0e";
+    let pairs: [(&[u8], &[u8]); _] = [(key, br#"{"id": 7}"#), (key, b"")];
+    assert_eq!(
+        read("id* deleted", UPSERT, vec![avro(&[("id", r#""int""#)])], &pairs),
+        "7,false 7,true"
+    );
+}
+
+#[test]
+fn two_versions_of_an_import_matter_only_if_they_give_different_rows() {
+    let read = |later: &str, message: &[u8]| {
+        let text = |fields| format!(r#"syntax = "proto3"; message R {{ {fields} }}"#);
+        let imports =
+            BTreeMap::from([("r.proto".into(), vec![text("int32 wh = 1;"), text(later)])]);
+        let own = r#"syntax = "proto3"; import "r.proto"; message V { R r = 1; }"#;
+        let schema = Schema::of_protobuf(own, &imports, None).unwrap().unwrap();
+        let value = [b"\0\0\0\0\x01\0\x0a", message].concat();
+        read("wh", "--format=protobuf|--field=wh=r.wh", vec![schema], &[(b"", &value)])
+    };
+    let (wider, optional) = ("int32 wh = 1; int32 x = 2;", "optional int32 wh = 1;");
+    assert_eq!(read(wider, b"\x02\x08\x07"), "7");
+    assert_eq!(read(wider, b"\x04\x08\x07\x10\x01"), "7");
+    assert_eq!(read(optional, b"\x02\x08\x07"), "7");
+    assert_eq!(read(optional, b"\0"), "bad");
 }
 
 #[test]

@@ -122,8 +122,8 @@ impl Decoder {
             "a CSV record has no named fields to map"
         );
         ensure!(
-            registry.is_none() || format.has_registry(),
-            "--schema-registry is only for --format avro or protobuf"
+            registry.is_none() || format.has_registry() || mapping.names_rows_by_keys(),
+            "--schema-registry is only for --format avro or protobuf, and for the keys of --envelope"
         );
         let goes_by_place = format == RecordFormat::Csv && columns.is_none();
         let all = table.spec.columns.iter().map(|column| column.name.clone());
@@ -187,18 +187,23 @@ impl Decoder {
     /// A header or a mapping that does not fit is no record's fault.
     fn checked(self) -> Result<Self> {
         self.mapping.check(&self.table.spec)?;
+        self.read_body([]).context("the columns of the records do not fit the table")?;
+        self.with_reading()
+    }
+
+    /// Fails if the table's versions are offsets, which are in order only within one partition.
+    pub fn check_takes_several_logs(&self) -> Result<()> {
         let is_version = |name: &String| {
             column_named(&self.table.spec, name).map(|it| &it.name)
                 == self.table.version_column.as_ref()
         };
-        if let Some(name) = self.mapping.columns_that_read("@offset").find(|it| is_version(it)) {
-            bail!(
-                "@offset is no version, since each partition counts by itself; {}",
+        match self.mapping.columns_that_read("@offset").find(|it| is_version(it)) {
+            Some(name) => bail!(
+                "@offset is no version where a table has several partitions or topics, since each counts by itself; {}",
                 from_time(name)
-            );
+            ),
+            None => Ok(()),
         }
-        self.read_body([]).context("the columns of the records do not fit the table")?;
-        self.with_reading()
     }
 
     fn with_reading(self) -> Result<Self> {
@@ -239,6 +244,9 @@ impl Decoder {
         positions: Range<usize>,
     ) -> Result<Option<Decoded>> {
         self.mapping.check_is_known(&all[positions.clone()])?;
+        if all.first().is_some_and(|it| it.partition > 0) {
+            self.check_takes_several_logs()?;
+        }
         let schemas = match &self.registry {
             Some(registry) => {
                 let read = all[positions.clone()].iter().filter(|it| self.may_give_rows(it));
