@@ -135,8 +135,10 @@ impl Settings {
             }
             (TIME_ZONE, Given::Words(words)) => zone_named(words)?.to_string(),
             (TIME_ZONE, Given::Text(text)) => zone_named(&[text])?.to_string(),
-            (SEARCH_PATH, Given::Words(words)) => search_path_named(&words.concat())?,
-            (SEARCH_PATH, Given::Text(text)) => search_path_named(&with_folded_names(text))?,
+            (SEARCH_PATH, Given::Words(words)) => {
+                search_path_of(Vec::from_iter(words.split(|it| *it == ",").map(<[_]>::concat)))?
+            }
+            (SEARCH_PATH, Given::Text(text)) => search_path_of(names_in(text))?,
             (_, Given::Words(words)) => words.concat(),
             (_, Given::Text(text)) => text.into(),
         };
@@ -343,29 +345,40 @@ fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
 }
 
 fn search_path_in(values: &Values) -> Option<SearchPath> {
-    let listed = Some(&values[SEARCH_PATH]).filter(|path| *path != PUBLIC)?.split(", ");
-    let listed = listed.map(|it| it.trim_matches('"'));
-    let schemas =
-        listed.map(|it| if it == "$user" { &values["session_authorization"] } else { it });
-    Some(SearchPath { schemas: schemas.map(String::from).collect(), temporary: None })
+    let listed = names_in(Some(&values[SEARCH_PATH]).filter(|path| *path != PUBLIC)?);
+    let user = &values["session_authorization"];
+    let schemas = listed.into_iter().map(|it| if it == "$user" { user.clone() } else { it });
+    Some(SearchPath { schemas: schemas.collect(), temporary: None })
 }
 
-/// A list of names, with those that have no quotes in lower case, as in a statement.
-fn with_folded_names(list: &str) -> String {
-    let fold = |name: &str| match name.trim().starts_with(['"', '\'']) {
-        true => name.to_owned(),
-        false => name.to_ascii_lowercase(),
+/// The names in a list. As in a statement, one in quotes keeps its case and its commas.
+fn names_in(list: &str) -> Vec<String> {
+    let mut open = None;
+    let parts = list.split(|it| {
+        match open {
+            None if ['"', '\''].contains(&it) => open = Some(it),
+            Some(quote) if quote == it => open = None,
+            _ => {}
+        }
+        it == ',' && open.is_none()
+    });
+    let name = |part: &str| {
+        let unquoted = |quote: &str| {
+            Some(part.strip_prefix(quote)?.strip_suffix(quote)?.replace(&quote.repeat(2), quote))
+        };
+        unquoted("\"").or_else(|| unquoted("'")).unwrap_or_else(|| part.to_ascii_lowercase())
     };
-    Vec::from_iter(list.split(',').map(fold)).join(",")
+    parts.map(str::trim).map(name).collect()
 }
 
-/// The list that follows `SET search_path`, as it is kept and shown.
-fn search_path_named(text: &str) -> Result<String> {
-    let schemas = Vec::from_iter(text.split(',').map(|it| it.trim().trim_matches(['"', '\''])));
+/// The search path of these schemas, as it is kept and shown.
+fn search_path_of(schemas: Vec<String>) -> Result<String> {
     let is_plain = |it: char| matches!(it, 'a'..='z' | '0'..='9' | '_' | '$');
-    let quoted =
-        |it: &&str| if it.chars().all(is_plain) { it.to_string() } else { format!("\"{it}\"") };
-    match schemas.iter().find(|it| ["system", "information_schema"].contains(it)) {
+    let quoted = |it: &String| match it.chars().all(is_plain) {
+        true => it.clone(),
+        false => format!("\"{}\"", it.replace('"', "\"\"")),
+    };
+    match schemas.iter().find(|it| ["system", "information_schema"].contains(&it.as_str())) {
         Some(schema) => Err(Report::error(
             "0A000",
             format!("{schema} is never searched; write it before each name"),
@@ -424,6 +437,17 @@ mod tests {
             let settings = Settings::new(greeting.into(), 1).unwrap();
             assert_eq!(settings.values[SEARCH_PATH], "\"Big\", staging");
             assert_eq!(search_path_in(&settings.values).unwrap().schemas, ["Big", "staging"]);
+        }
+    }
+
+    #[test]
+    fn a_quoted_schema_keeps_its_commas_and_quotes() {
+        let words = [SEARCH_PATH, "=", "North, \"east\"", ",", "west"];
+        let text = Assignment::of_text(false, SEARCH_PATH, Some(r#""North, ""east""",West"#));
+        for assignment in [Assignment::parse(&words).unwrap(), text] {
+            let mut settings = Settings::new(BTreeMap::new(), 1).unwrap();
+            settings.set(assignment).unwrap();
+            assert_eq!(search_path_in(&settings.values).unwrap().schemas, [words[2], "west"]);
         }
     }
 
