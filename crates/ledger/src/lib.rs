@@ -53,6 +53,7 @@ mod tails;
 mod ticks;
 mod time;
 mod version_marker;
+mod wall_time;
 
 pub use advisory::{AdvisoryLock, AdvisoryLocks};
 pub use audit::Tally;

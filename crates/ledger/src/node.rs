@@ -39,7 +39,7 @@ pub(crate) struct Node {
     /// By this a leader is found slow.
     pub machine_lag: SchedulingLag,
     pub peer_reports: PeerReports,
-    pub wall_time: crate::time::WallTime,
+    pub wall_time: crate::wall_time::WallTime,
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
     /// A permit for each key whose owners it is changing.

@@ -4,9 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_host::{Host, Uptime, rest};
+use tallyfold_host::{Uptime, rest};
 use tallyfold_model::{Error, NodeId, Result, Version};
 use tokio::time::{sleep, timeout};
 
@@ -15,6 +14,7 @@ use crate::{
     node::Node,
     rules::{Anchor, Clock, Command, Moment, TOLERANCE_MICROS},
     ticks::Lane,
+    wall_time::Reading,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -44,26 +44,12 @@ pub(crate) struct Time {
     pub retention_micros: i64,
 }
 
-/// What most voters' wall clocks showed at the last poll, and this machine's uptime then. The leader
-/// [stamps](crate::rules::Stamp) entries by it, so that its own clock may be wrong or jump.
-#[derive(Default)]
-pub(crate) struct WallTime(Mutex<Option<(i64, i64)>>);
-
-impl WallTime {
-    /// The time now, unless the last poll is too old to tell it.
-    pub fn now(&self, host: &Host) -> Option<i64> {
-        let (wall_micros, uptime_micros) = (*self.0.lock())?;
-        let age_micros = host.uptime().micros - uptime_micros;
-        (age_micros <= Moment::PRECISION_MICROS).then(|| wall_micros.saturating_add(age_micros))
-    }
-
-    /// Takes the voters' time, which was read at some moment since this machine had the uptime `asked`.
-    fn set(&self, host: &Host, agreed_micros: i64, asked: &Uptime) {
-        let (own_micros, uptime_micros) = (host.wall_clock_micros(), host.uptime().micros);
-        // This machine's clock is the more precise as long as it agrees with that.
-        let latest_micros = agreed_micros.saturating_add(uptime_micros - asked.micros);
-        *self.0.lock() = Some((own_micros.min(latest_micros).max(agreed_micros), uptime_micros));
-    }
+/// What the voters have answered.
+struct Poll {
+    anchor: Anchor,
+    time: Time,
+    /// The [time of most wall clocks](crate::wall_time) as they were asked, if it is known.
+    wall_micros: Option<i64>,
 }
 
 pub(crate) fn start(node: &Arc<Node>) {
@@ -110,10 +96,13 @@ async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
     };
     let age_micros = now.steady_micros.saturating_sub(clock.anchored_micros);
     let stamps_entries = node.state(|state| state.membership.version.has(Version::V13));
+    let lacks_stamps = stamps_entries && node.wall_time.now(&node.host).is_none();
     age_micros >= ANCHOR_EVERY_MICROS
-        || stamps_entries && node.wall_time.now(&node.host).is_none()
         || has_a_token_expired(node, clock, age_micros)
-        || has_cue && poll(node).await.is_ok_and(|(anchor, _)| is_news(anchor))
+        || (has_cue || lacks_stamps)
+            && poll(node)
+                .await
+                .is_ok_and(|it| lacks_stamps && it.wall_micros.is_some() || is_news(it.anchor))
 }
 
 /// Whether one has in the time since the last anchor. A gateway with a slow clock learns it from the next.
@@ -136,22 +125,29 @@ pub(crate) fn own_time(node: &Node) -> Option<Time> {
 /// The time, if it `is_due`. The voters are asked only once this machine thinks so.
 pub(crate) async fn agreed_if(node: &Node, is_due: impl Fn(Time) -> bool) -> Option<Time> {
     own_time(node).filter(|&time| is_due(time))?;
-    let (_, time) = poll(node).await.ok()?;
+    let time = poll(node).await.ok()?.time;
     is_due(time).then_some(time)
 }
 
 /// See [`crate::Ledger::retention_micros`].
 pub(crate) async fn for_retention(node: &Node) -> Result<i64> {
-    Ok(poll(node).await?.1.retention_micros)
+    Ok(poll(node).await?.time.retention_micros)
 }
 
 /// See [`crate::Ledger::micros_for_tokens`].
 pub(crate) async fn for_tokens(node: &Node) -> Result<i64> {
-    let (Anchor { steady_micros, wall_micros, latest_wall_micros, .. }, _) = poll(node).await?;
+    let Anchor { steady_micros, wall_micros, latest_wall_micros, .. } = poll(node).await?.anchor;
     // If the voters that answer are evenly split, this machine's clock decides between them.
     let by_walls = node.host.wall_clock_micros().min(latest_wall_micros).max(wall_micros);
     let clock = node.state(|state| state.time.clock.clone());
     Ok(clock.map_or(by_walls, |it| it.retention_time(steady_micros).max(by_walls)))
+}
+
+/// See [`crate::Ledger::wall_micros`].
+pub(crate) async fn by_wall_clocks(node: &Node) -> Result<i64> {
+    poll(node).await?;
+    let unknown = || Error::unavailable("the clocks of the voters that answer disagree");
+    node.wall_time.now(&node.host).ok_or_else(unknown)
 }
 
 /// The time, once it is in the log. It waits until enough voters answer.
@@ -167,9 +163,12 @@ pub(crate) async fn anchor(node: &Node) -> Time {
 async fn try_anchor(node: &Node) -> Result<Time> {
     // An old copy of the clock may lack the voters' offsets, or an operator's correction.
     let snapshot = node.linearizable_read(Lane::Express).await?;
-    let (anchor @ Anchor { wall_micros, steady_micros, .. }, time) = poll(node).await?;
-    let moment = Moment { snapshot, wall_micros, steady_micros };
-    let (snapshot, _) = node.submit(vec![Command::Anchor(anchor), Command::Note(moment)]).await?;
+    let Poll { anchor, time, wall_micros } = poll(node).await?;
+    let steady_micros = anchor.steady_micros;
+    let note = wall_micros
+        .map(|wall_micros| Command::Note(Moment { snapshot, wall_micros, steady_micros }));
+    let (snapshot, _) =
+        node.submit([Command::Anchor(anchor)].into_iter().chain(note).collect()).await?;
     node.reached(snapshot).await;
     // The anchor may have put the time back.
     let own = own_time(node).map_or(i64::MAX, |own| own.retention_micros);
@@ -180,10 +179,14 @@ fn voters(node: &Node) -> Result<Vec<NodeId>> {
     Ok(node.incarnation()?.raft.metrics().borrow_watched().membership_config.voter_ids().collect())
 }
 
-async fn poll(node: &Node) -> Result<(Anchor, Time)> {
-    let (voters, began) = (voters(node)?, node.host.uptime());
+async fn poll(node: &Node) -> Result<Poll> {
+    let (voters, began) = (voters(node)?, node.host.uptime().micros);
     let ask = |&voter| async move {
-        Some((voter, node.cluster.call(voter, AskClock, node.stretched(CLOCK_TIMEOUT)).await.ok()?))
+        let clocks =
+            node.cluster.call(voter, AskClock, node.stretched(CLOCK_TIMEOUT)).await.ok()?;
+        let lead = |uptime_micros| clocks.wall_micros.saturating_sub(uptime_micros);
+        let reading = lead(node.host.uptime().micros)..=lead(began);
+        Some(((voter, clocks), reading))
     };
     let asked: FuturesUnordered<_> = voters.iter().map(ask).collect();
     let mut replies = asked.filter_map(std::future::ready);
@@ -194,11 +197,13 @@ async fn poll(node: &Node) -> Result<(Anchor, Time)> {
         }
     };
     let _ = timeout(node.stretched(STRAGGLERS_TIMEOUT), stragglers).await;
-    let clock = node.state(|state| state.time.clock.clone());
+    let (answers, readings): (Vec<_>, Vec<Reading>) = answers.into_iter().unzip();
+    let (clock, last) = node.state(|state| (state.time.clock.clone(), state.last_moment()));
     let (anchor, time) = agree(clock.as_deref(), &answers, voters.len())
         .ok_or_else(|| Error::unavailable("too few voters tell the time"))?;
-    node.wall_time.set(&node.host, anchor.wall_micros, &began);
-    Ok((anchor, time))
+    let expected = last.map(|it| it.wall_micros_at(anchor.steady_micros).saturating_sub(began));
+    let lead_micros = node.wall_time.settle(&node.host, &readings, voters.len(), expected);
+    Ok(Poll { anchor, time, wall_micros: lead_micros.map(|it| it.saturating_add(began)) })
 }
 
 fn agree(

@@ -115,6 +115,22 @@ impl Ledger {
         self.0.read_at_length(span.through, read).await
     }
 
+    /// The time that most voters' wall clocks show, in microseconds since 1970. It asks them.
+    pub async fn wall_micros(&self) -> Result<i64> {
+        crate::time::by_wall_clocks(&self.0).await
+    }
+
+    /// How far a time is ahead of those clocks. They are asked only if it may be.
+    pub async fn micros_until(&self, micros: i64) -> Result<u64> {
+        let noted = self.0.state(|state| state.last_moment()).map(|it| it.wall_micros);
+        if Some(micros) <= self.0.wall_time.now(&self.0.host).max(noted) {
+            return Ok(0);
+        }
+        // This waits for a majority, without which the question would fail at once.
+        self.newest().await?;
+        Ok(micros.saturating_sub(self.wall_micros().await?).max(0).unsigned_abs())
+    }
+
     /// The first and the last snapshot that may have held at a time, in microseconds since 1970. The span is empty
     /// if it is known which did.
     pub async fn snapshots_at(&self, micros: i64) -> Result<Span> {

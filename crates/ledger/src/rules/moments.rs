@@ -25,6 +25,11 @@ impl Moment {
     /// The snapshot for a time has held at most so long before it.
     pub const PRECISION_MICROS: i64 = 60_000_000;
 
+    /// What the wall clocks show at a later steady time, unless they have jumped or that has stood still.
+    pub(crate) fn wall_micros_at(&self, steady_micros: i64) -> i64 {
+        self.wall_micros.saturating_add(steady_micros.saturating_sub(self.steady_micros))
+    }
+
     /// Whether no outage and no jump of the clocks lies between an earlier one and this.
     fn follows(&self, earlier: &Self) -> bool {
         let is_soon =
@@ -63,6 +68,10 @@ pub struct Idleness {
 }
 
 impl Idleness {
+    pub(super) fn last_moment(&self) -> Option<Moment> {
+        self.moments.back().copied()
+    }
+
     pub(super) fn note(&mut self, moment: Moment, records: &mut impl Records) {
         let moments = Arc::make_mut(&mut self.moments);
         let goes_on = moments.front().zip(moments.back()).is_some_and(|(first, last)| {

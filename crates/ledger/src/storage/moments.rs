@@ -194,7 +194,7 @@ mod tests {
                 assert!(!is_exact || first == last, "{second}");
             }
         };
-        check(&story, 120);
+        check(&story, 100);
         story.0.thin_stamps(500).unwrap();
         check(&story, 520);
         assert_eq!(story.around(200), [changes[199], changes[239]]);

@@ -47,30 +47,26 @@ fn ending_in(span: Span) -> std::ops::Range<Bytes> {
 
 impl View {
     /// Given a snapshot that held before a time, the last that is known to have, and the last that may have.
-    /// `None` if the changes that followed it have no stamps.
+    /// `None` if the changes about then have no stamps.
     pub(super) fn stamped_by(&self, micros: i64, mut held: Snapshot) -> Result<Option<Span>> {
         let newest = self.head.state.newest_stamps();
         let older = Span { after: held, through: newest.after };
         let pages = (!older.is_empty()).then(|| self.index.range(ending_in(older)));
         let pages = pages.into_iter().flatten().map(|pair| StampPage::decode(&pair?.1));
-        let mut last = held;
-        for page in pages.chain([Ok(newest)]) {
+        let (mut last, mut has_gap) = (held, false);
+        'pages: for page in pages.chain([Ok(newest)]) {
             let page = page?;
-            if last < page.after {
-                return Ok(None);
-            }
+            has_gap |= last < page.after;
             for &Stamp { snapshot, wall_micros } in page.all.iter() {
                 match wall_micros {
                     _ if snapshot <= last => {}
-                    Some(time) if micros < time => {
-                        return Ok(Some(Span { after: held, through: last }));
-                    }
-                    Some(_) => (held, last) = (snapshot, snapshot),
+                    Some(time) if micros < time => break 'pages,
+                    Some(_) => (held, last, has_gap) = (snapshot, snapshot, false),
                     None => last = snapshot,
                 }
             }
         }
-        Ok(Some(Span { after: held, through: last }))
+        Ok((!has_gap).then_some(Span { after: held, through: last }))
     }
 
     /// Deletes some of the pages from before the newest `kept` snapshots.

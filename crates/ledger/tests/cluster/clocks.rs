@@ -101,6 +101,35 @@ async fn one_slow_clock_puts_no_time_back_while_another_voter_is_away() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_wrong_clock_misdates_no_snapshot_while_another_voter_is_away() {
+    for (wrong, is_leaders) in [(-45, false), (-45, true), (45, false), (45, true), (-600, true)] {
+        let story = Story::keeping(3600).await;
+        sleep(ms(2000)).await;
+        let leader = story.cluster.leader(0).await;
+        let (away, follower) = ((leader + 1) % 3, (leader + 2) % 3);
+        let (odd, right) = if is_leaders { (leader, follower) } else { (follower, leader) };
+        story.cluster.kill(away);
+        story.cluster.nodes[&odd].machine.jump_clock(wrong * SECOND);
+        let now = || story.cluster.nodes[&right].machine.wall_clock_micros();
+        let mut saved = Vec::new();
+        for seq in 0..100 {
+            let outcome = soon(story.commit(seq, 0)).await;
+            let Ok(Outcome::Saved(snapshot)) = outcome else { panic!("{outcome:?}") };
+            sleep(ms(50)).await;
+            saved.push((snapshot, now()));
+            sleep(ms(950)).await;
+        }
+        let ledger = story.cluster.ledger(odd);
+        for (&(snapshot, time), &(next, _)) in saved.iter().zip(&saved[1..]) {
+            assert_eq!(ledger.micros_until(time).await.unwrap(), 0);
+            let span = ledger.snapshots_at(time).await.unwrap();
+            assert!(span.is_empty() && (snapshot..next).contains(&span.after), "{wrong}: {span:?}");
+        }
+        assert!(ledger.micros_until(now() + 20 * SECOND).await.unwrap() > 19_000_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_stays_slow_notices_that_the_other_clocks_have_returned() {
     let story = Story::new().await;
     story.save(0, 0).await;

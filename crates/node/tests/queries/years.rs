@@ -279,6 +279,9 @@ async fn unstamped() -> Result<()> {
     let mut times = Vec::new();
     for seq in 1..200 {
         cluster.save("fed", "p", seq, "n\n1").await?;
+        if seq == 21 {
+            cluster.ask("CREATE TABLE made (n INT)", None).await?;
+        }
         times.push(now_micros(&cluster).await?);
         sleep(Duration::from_secs(1)).await;
     }
@@ -288,8 +291,11 @@ async fn unstamped() -> Result<()> {
         cluster.put(QueryRequest { as_of_micros: Some(times[20]), ..count })
     };
     ensure!(count("quiet").await?.rows == [[1]]);
-    let refusal = count("fed").await.err().context("it is answered")?;
-    ensure!(refusal.code == Code::Expired && refusal.message.contains("one of the snapshots"));
+    for table in ["fed", "made"] {
+        let refusal = count(table).await.err().context("it is answered")?;
+        ensure!(refusal.code == Code::Expired && refusal.message.contains("one of the snapshots"));
+    }
+    ensure!(count("absent").await.is_err_and(|it| it.code == Code::UnknownTable));
     Ok(())
 }
 

@@ -75,7 +75,7 @@ impl Gateway {
                     Err(error) if Instant::now() < deadline => error,
                     Ok(outcome) if !in_doubt.is_empty() => {
                         let checking = Box::pin(self.0.require_alike(
-                            outcome.0.is_read,
+                            outcome.0.is_read && at == ReadAt::LookBack(in_doubt.after),
                             outcome.0.tables.clone(),
                             in_doubt,
                         ));
@@ -92,6 +92,12 @@ impl Gateway {
                 match error.code {
                     _ if is_outdated && part.is_some() => return Err(redefined()),
                     _ if is_outdated => {}
+                    // A name may have come to its meaning just before that time.
+                    Code::UnknownTable | Code::BadRequest
+                        if !in_doubt.is_empty() && at == ReadAt::LookBack(in_doubt.after) =>
+                    {
+                        at = ReadAt::LookBack(in_doubt.through)
+                    }
                     // A change that commits by itself has lost to a rival, and is planned again.
                     Code::SerializationFailure if is_alone => {}
                     // A replica also restarts when nothing is amiss, to take another lease.

@@ -7,8 +7,13 @@ use tallyfold_model::{Snapshot, TableId, Version};
 
 use super::State;
 use crate::rules::{
-    cascaded_views::CascadedViews, expiries::Expiries, gaps::Gaps, moments::Idleness,
-    removals::WaitingDeletions, stamps::StampPage, used_identities::UsedIdentities,
+    cascaded_views::CascadedViews,
+    expiries::Expiries,
+    gaps::Gaps,
+    moments::{Idleness, Moment},
+    removals::WaitingDeletions,
+    stamps::StampPage,
+    used_identities::UsedIdentities,
 };
 
 /// What the ledger keeps only once version 11 is active. A rule must not change it before then.
@@ -47,6 +52,10 @@ impl State {
         if self.is_extended() {
             self.extension.idleness.since = at;
         }
+    }
+
+    pub(crate) fn last_moment(&self) -> Option<Moment> {
+        self.extension.idleness.last_moment()
     }
 
     /// The stamps that the index lacks, which reach to the newest change.
