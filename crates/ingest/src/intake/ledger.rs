@@ -72,6 +72,13 @@ impl LedgerClient {
         removals.is_some_and(|removals| removals.erasing > Snapshot::EMPTY)
     }
 
+    pub async fn wall_micros(&self) -> Result<i64> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.wall_micros().await,
+            Self::Worker(worker) => worker.wall_micros().await,
+        }
+    }
+
     /// Whether it is worth a [`find`](Self::find) to spare a replay its copies.
     pub fn may_be_replay(&self, table: TableId, batch: &BatchId) -> bool {
         match self {

@@ -11,6 +11,7 @@
 //! anew, so it is given only after a look at the newest snapshot.
 
 mod bulk;
+mod clock;
 mod delta;
 mod floor;
 mod hint;
@@ -126,6 +127,7 @@ struct Shared {
     store: OnceLock<Store>,
     owners: RwLock<OwnerCache>,
     counts: RoutingCounts,
+    clock: clock::VotersClock,
     visitors: Visitors,
     last_batches: LastBatches,
     allowances: Allowances,
@@ -214,6 +216,7 @@ impl Intake {
             store: OnceLock::new(),
             owners: OwnerCache::new(config.delta_contexts_budget_bytes / 4).into(),
             counts: RoutingCounts::default(),
+            clock: Default::default(),
             visitors: Visitors::new(),
             last_batches: LastBatches::new(),
             allowances: Allowances::new(),

@@ -17,7 +17,7 @@ use tallyfold_ledger::{
     RelativeBeat, unless_revoked,
 };
 use tallyfold_model::{
-    Attempt, BatchId, Entry, KeySet, NodeId, PartitionId, Result, Shard, Snapshot, TableId,
+    Attempt, BatchId, Entry, Error, KeySet, NodeId, PartitionId, Result, Shard, Snapshot, TableId,
     TokenHash, Version,
 };
 use tallyfold_net::{Linger, Method, Net, Purpose, Request};
@@ -76,6 +76,10 @@ struct Retract(TableId, BatchId, Option<TokenHash>);
 
 #[derive(Serialize, Deserialize)]
 struct Place(TableId, HomeRequest);
+
+/// Asks for the time of the voters' wall clocks.
+#[derive(Serialize, Deserialize)]
+struct WallTime;
 
 /// Asks for so many names of attempts.
 #[derive(Serialize, Deserialize)]
@@ -148,6 +152,12 @@ impl Request for Retract {
 impl Request for Place {
     type Reply = Option<Placed>;
     const METHOD: Method = method(52);
+}
+
+impl Request for WallTime {
+    type Reply = i64;
+    const METHOD: Method = method(164);
+    const SINCE: Version = Version::V13;
 }
 
 impl Request for TakeLease {
@@ -230,6 +240,7 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     net.serve_with(ledger.clone(), |ledger, _, Place(table, request)| async move {
         ledger.home(table, request).await
     });
+    net.serve_with(ledger.clone(), |ledger, _, WallTime| async move { ledger.wall_micros().await });
 }
 
 async fn relay_commit(
@@ -358,6 +369,13 @@ impl Relayed {
 
     pub async fn retract(&self, table: TableId, batch: &BatchId) -> Result<Snapshot> {
         self.relay.change(&Retract(table, batch.clone(), token())).await
+    }
+
+    pub async fn wall_micros(&self) -> Result<i64> {
+        match self.relay.net.versions().has(WallTime::SINCE) {
+            true => self.relay.call(&WallTime).await,
+            false => Err(Error::unavailable("no gateway tells the time before version 13")),
+        }
     }
 
     /// The home of a batch, if this worker can tell without a call.

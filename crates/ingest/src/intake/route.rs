@@ -93,7 +93,7 @@ impl Shared {
         homes: impl Fn() -> Vec<PartitionId>,
     ) -> Result<Vec<Share>> {
         let count = rows.len();
-        let routing = Routing::new(keys.clone(), rows, self.host.wall_clock_micros());
+        let routing = Routing::new(keys.clone(), rows, self.voters_micros().await);
         let mut routing = self.assign_known(table, routing).await;
         // Only new keys need a home, and so a probe. For very many, that costs less than to ask twice.
         let has_choice = || self.ledger.layout().partitions.len() > 1;

@@ -15,7 +15,7 @@ use tallyfold_model::{
 
 /// Other commands wait while the ledger enters so many keys, which takes some tens of milliseconds.
 pub const KEYS_IN_A_COMMAND: usize = 8192;
-/// A row that is further ahead of this node's clock has its time reserved for its key.
+/// A row that is further ahead of [the voters' clocks](super::clock) has its time reserved for its key.
 const AHEAD_MICROS: i64 = 600_000_000;
 
 /// The keys of a batch's rows, as the ledger knows them and as the store does.

@@ -438,6 +438,18 @@ async fn a_meter_that_has_moved_is_handed_over_and_its_past_stays() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_wrong_clock_pins_no_meter() {
+    const YEAR: i64 = 365 * 86_400;
+    for (node, wrong) in [(1, -YEAR), (4, -YEAR), (1, YEAR), (4, YEAR)] {
+        let story = Story::new().await.settled().await;
+        story.cluster.machine(node).jump_clock(wrong * SECOND);
+        story.save(node, id("a", 1), &vec![(3, 1), (6, YEAR / 2)]).await.unwrap();
+        story.visit(7, &[3], 2..18).await;
+        assert_eq!(story.owner(3, 17), story.owner(10, 0), "node {node} is off by {wrong} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_meter_that_has_moved_within_its_history_takes_no_part_whichever_producer_comes_first() {
     for (order, node) in [(["a", "b"], 0), (["b", "a"], 0), (["a", "b"], 7), (["b", "a"], 7)] {
         let story = Story::new().await.settled().await;
