@@ -24,6 +24,20 @@ A new leader polls within half a second. The changes before that have no time, a
 
 The notes stay. They show outages and times that the clocks have shown twice, and lead to the right page.
 
+## When the clocks that answer disagree
+
+The median was the second wrong guess. With one of three voters down it is [the slower of two clocks](bugs/ledger/one-slow-clock-dates-the-snapshots.md).
+
+| option | verdict |
+| --- | --- |
+| Take the later clock | A fast one then hides confirmed writes. |
+| Stamp nothing until a majority agrees | It is safe, but refuses every time of the fault, and all times if four or six voters keep loose clocks. |
+| Carry the last agreed time on by the steady time | That stands still in an outage, and its errors add up from note to note. |
+| Compare with the lead that the last anchor has stored | That lead is the lower median's, so the slow clock would vouch for itself. |
+| **Take the clock that is within a second of the last note, carried on by the steady time** | Chosen. The steady time only picks a clock, and notes are made only of known times. If no clock fits, nothing is stamped. |
+
+Each answer counts as a span as long as its own round trip, so the wait for a silent voter adds no error.
+
 ## What a time cannot say
 
 A bill's `now()` is read just after its snapshot. A correction that was on its way just then may count at that time, although the bill lacks it. The same holds for as long as the gateway's clock differs from the voters'. The recipe therefore says that only the snapshot settles such a correction.
