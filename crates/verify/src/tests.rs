@@ -437,10 +437,15 @@ async fn a_condition_that_drops_false_and_unknown_alike_may_read_the_row_in_any_
 
 #[tokio::test]
 async fn a_value_is_not_rounded_before_it_is_compared() {
-    let sql = "SELECT 2.25, DATE '2026-02-07', TIMESTAMP '2026-02-07 10:00:00.5'";
-    let right = ["2.25", "2026-02-07", "2026-02-07T10:00:00.500"];
-    let wrong = ["2.254", "2026-02-07T10:00:00", "2026-02-07T10:00:00.5000004"];
-    let wrong = [0, 1, 2].map(|at| {
+    let sql = "SELECT 2.25, DATE '2026-02-07', TIMESTAMP '2026-02-07 10:00:00.5', TIMESTAMPTZ '2026-02-07 10:00:00.5Z'";
+    let right = ["2.25", "2026-02-07", "2026-02-07T10:00:00.500", "2026-02-07T10:00:00.500Z"];
+    let wrong = [
+        "2.254",
+        "2026-02-07T10:00:00",
+        "2026-02-07T10:00:00.5000004",
+        "2026-02-07T10:00:00.5000004Z",
+    ];
+    let wrong = [0, 1, 2, 3].map(|at| {
         let mut row = right;
         row[at] = wrong[at];
         json!([row])
@@ -450,9 +455,12 @@ async fn a_value_is_not_rounded_before_it_is_compared() {
 
 #[tokio::test]
 async fn a_time_outside_the_years_of_four_digits_is_compared() {
-    let sql = "SELECT TIMESTAMP '9999-12-31 12:00' + INTERVAL '1 day'";
-    let [right, wrong] = ["12", "13"].map(|it| json!([[format!("+10000-01-01T{it}:00:00")]]));
-    accepts_only(sql, &[right], &[wrong]).await;
+    for (kind, zone) in [("TIMESTAMP", ""), ("TIMESTAMPTZ", "Z")] {
+        let sql = format!("SELECT {kind} '9999-12-31 12:00' + INTERVAL '1 day'");
+        let [right, wrong] =
+            ["12", "13"].map(|it| json!([[format!("+10000-01-01T{it}:00:00{zone}")]]));
+        accepts_only(&sql, &[right], &[wrong]).await;
+    }
 }
 
 #[tokio::test]

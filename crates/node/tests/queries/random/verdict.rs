@@ -66,7 +66,10 @@ fn canonical(type_name: &str, value: &str) -> String {
         ("TEXT", _) => value.into(),
         ("BOOLEAN", _) => value[..1].into(),
         ("DOUBLE PRECISION", _) => format!("{:?}", number(value)),
-        ("TIMESTAMP" | "TIMESTAMP WITHOUT TIME ZONE", _) => {
+        ("TIMESTAMP WITHOUT TIME ZONE", _) => {
+            trim_zeros(value.replace('T', " ").trim_end_matches("+00"))
+        }
+        ("TIMESTAMP", _) => {
             trim_zeros(value.replace('T', " ").trim_end_matches('Z').trim_end_matches("+00"))
         }
         _ => trim_zeros(value),
