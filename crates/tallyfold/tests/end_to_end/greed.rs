@@ -14,13 +14,15 @@ use tallyfold_workload::greedy::{MEMORY_BYTES, Rig, known, sandboxes_of};
 
 use crate::harness::{Cluster, eventually, refusal, signal};
 
-/// Each keeps a core for hours inside one call of a library: in planning, in finishing, and in a scan.
-const ENDLESS: [&str; 3] = [
-    "SELECT abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(\
-     abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(1))))))))))))))))))))))))))))))))))",
-    "SELECT count(*) FROM generate_series(1, 500000) a, generate_series(1, 500000) b WHERE a + b < 0",
-    "SELECT max(regexp_count(repeat(word, 5000000), 'b(.*z)?')) FROM t",
-];
+/// Each keeps a core for many minutes inside one call of a library: in planning, which folds constants, in finishing,
+/// and in a scan.
+fn endless() -> [String; 3] {
+    [
+        format!("SELECT regexp_count('{}', 'b(.*z)?')", "éb".repeat(250_000)),
+        "SELECT count(*) FROM generate_series(1, 500000) a, generate_series(1, 500000) b WHERE a + b < 0".into(),
+        "SELECT max(regexp_count(repeat(word, 5000000), 'b(.*z)?')) FROM t".into(),
+    ]
+}
 
 fn small(nodes: usize) -> Cluster {
     Cluster::with_settings(nodes, &[&format!("memory_bytes={MEMORY_BYTES}")])
@@ -79,7 +81,7 @@ async fn twelve_of_a_greedy_statement_harm_no_node() {
 #[tokio::test]
 async fn work_that_cannot_be_interrupted_ends_with_its_connection() {
     let cluster = with_one_word().await;
-    for sql in ENDLESS {
+    for sql in &endless() {
         let (client, sandbox) = begin(&cluster, sql);
         assert_eq!(cluster.rows("SELECT count(*) FROM t WHERE word ~ 'b$'").await, json!([[1]]));
         drop(client);
@@ -93,7 +95,7 @@ async fn work_that_cannot_be_interrupted_ends_with_its_connection() {
 async fn a_sandbox_that_dies_costs_only_its_query_and_none_outlives_its_node() {
     let cluster = with_one_word().await;
     let node = cluster.node(0);
-    let (client, sandbox) = begin(&cluster, ENDLESS[1]);
+    let (client, sandbox) = begin(&cluster, &endless()[1]);
     signal(sandbox, Signal::SIGKILL);
     assert!(std::io::read_to_string(client).unwrap().starts_with("HTTP/1.1 503"));
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
@@ -102,7 +104,7 @@ async fn a_sandbox_that_dies_costs_only_its_query_and_none_outlives_its_node() {
     eventually("they have been reaped", || sandboxes_of(node.pid).is_empty());
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
 
-    let (_client, sandbox) = begin(&cluster, ENDLESS[0]);
+    let (_client, sandbox) = begin(&cluster, &endless()[0]);
     signal(node.pid, Signal::SIGKILL);
     eventually("the orphan ends", || has_ended(sandbox));
 }
