@@ -37,7 +37,7 @@ All three are mended. In the first script, the times before `finalize` are now a
 
 ## The late erasure of seed 7302
 
-It is traced only in part, from the record, and was not run again.
+It is traced only in part, from the record. One more run of that seed, with the mends above, broke no promise. That does not clear it, since timing differs from run to run.
 
 - It was not held up by `n0`. That node was the last of six to confirm the final step, and alone in only the last sample.
 - When the 18 s began, 21 tables had rounds to finish, most of them over 1,500 snapshots behind, on 15 debug nodes with four cores. The first 13 s went into steady progress.
