@@ -310,6 +310,9 @@ impl Planner {
     ) -> datafusion::error::Result<Statement> {
         if let ast::Statement::CreateView(create) = &mut statement {
             syntax::qualify(&mut create.query, catalog);
+            if create.materialized {
+                syntax::require_read_alike(&*create.query, clock.version)?;
+            }
         }
         let query = |query| self.select(query, catalog, clock);
         Ok(match statement {
@@ -338,9 +341,10 @@ impl Planner {
                     ddl::name_to_create(&create.name, false, catalog)?,
                     syntax::sql_of(&create.query),
                 );
-                let query = syntax::parse_query(&select)?;
                 check_view_in_zone(&select, catalog, clock, true)?;
-                let fragment = ddl::view_fragment(typed(query, catalog, None)?)?;
+                let plan = Names::of_view(catalog, None).plan(syntax::parse_query(&select)?)?;
+                typing::check_conversions(&plan)?;
+                let fragment = ddl::view_fragment(typing::typed(plan, None)?)?;
                 let table = fragment.table;
                 fragment
                     .require_known_to(clock.version, &catalog.tables[&table].spec)

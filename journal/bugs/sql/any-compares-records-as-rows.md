@@ -6,6 +6,6 @@
 
 **Cause.** The comparison that was written for each item was then taken for one of two rows, field by field.
 
-**Fix.** The items stay records, which take no `<` here, so it is refused.
+**Fix.** The comparison is [written out in the order of records](../upgrades/compared-records-strand-a-lasting-view.md).
 
 **Test.** The case, and `expressions` in the `sql` suite.

@@ -6,6 +6,6 @@
 
 **Cause.** A number that no decimal holds is a double, and the cast that a parameter brings rounded that to 16 places.
 
-**Fix.** The cast to plain `NUMERIC` is left out around a constant that is too small for a decimal. One that is too large is still refused.
+**Fix.** A constant `NUMERIC` that is too small for a decimal is a double where it meets one, and [is refused elsewhere](tiny-numeric-makes-doubles-of-its-neighbours.md). One that is too large is still refused.
 
 **Test.** The case, and `expressions` in the `sql` suite.

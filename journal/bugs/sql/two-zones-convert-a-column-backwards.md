@@ -6,6 +6,6 @@
 
 **Cause.** A column does not keep whether it was declared with a zone, but two conversions were refused only if the first zone was UTC.
 
-**Fix.** Any two conversions of a column with different zones are refused. A column that was declared `TIMESTAMPTZ` got the right answer, and now needs a cast too.
+**Fix.** Any two conversions of a column with different zones are refused, except [in a view that is already stored](../upgrades/upgrade-refuses-a-view-with-two-zones.md). A column that was declared `TIMESTAMPTZ` got the right answer, and now needs a cast too.
 
 **Test.** The case, and `time.slt`.

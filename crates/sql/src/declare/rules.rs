@@ -155,6 +155,7 @@ pub(crate) fn type_in_casts(table: &TableSpec, at: usize) -> String {
 pub(super) fn condition(condition: &Expr, table: &TableSpec, clock: Clock) -> Result<String> {
     let mut condition = condition.clone();
     require_plain(&mut condition)?;
+    syntax::require_read_alike(&condition, clock.version)?;
     let own_name = |name: String| table.name == name || table.name.ends_with(&format!(".{name}"));
     let _ = walk_expressions_mut(&mut condition, |expr| {
         if let Expr::CompoundIdentifier(parts) = expr

@@ -43,7 +43,7 @@ use crate::{
     series::series,
     state_tables, syntax,
     system::{self, System},
-    typing::{Typer, VIEW_MARKS},
+    typing::{STORED_CONVERSION, Typer, VIEW_MARKS},
     view_zone::check_zone_is_known,
 };
 
@@ -65,6 +65,8 @@ pub(crate) struct Names<'a> {
     plain_views: RefCell<BTreeMap<(String, Text), Option<Source>>>,
     /// Whose text is at hand.
     text: Cell<Text>,
+    /// Whether that text comes from the catalog.
+    is_stored: Cell<bool>,
     /// Whether what is planned will be stored for all users.
     is_for_all_users: bool,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
@@ -95,6 +97,7 @@ impl<'a> Names<'a> {
             catalog_of_views: None,
             plain_views: RefCell::default(),
             text: Cell::new(Text::Statement),
+            is_stored: Cell::default(),
             is_for_all_users: clock.is_none(),
             relation_planners: [Arc::new(OpaqueRelations::default())],
         }
@@ -152,7 +155,9 @@ impl<'a> Names<'a> {
 
     pub(crate) fn view(&self, select: &str) -> Result<Source> {
         let query = syntax::parse_query(select)?;
+        let was_stored = self.is_stored.replace(true);
         let plan = self.within(Text::View, || self.plan(query));
+        self.is_stored.set(was_stored);
         match (plan, self.catalog_of_views) {
             (Err(_), Some(catalog)) => Names::new(catalog, None, self.clock).view(select),
             (plan, _) => Ok(Arc::new(Expanded(plan?))),
@@ -315,9 +320,12 @@ impl ContextProvider for Names<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        if self.is_stored.get() && name == STORED_CONVERSION.name() {
+            return Some(STORED_CONVERSION.clone());
+        }
         let internal = [syntax::LABEL, syntax::LISTED_ROWS, syntax::MATCH_CONDITION]
             .into_iter()
-            .chain([syntax::WITH_EACH, syntax::WITH_LISTED])
+            .chain([syntax::TINY, syntax::WITH_EACH, syntax::WITH_LISTED])
             .chain(crate::typing::GAP_FUNCTIONS)
             .find(|it| *it == name);
         FUNCTIONS.scalars.get(name).cloned().or_else(|| internal.map(scalar::untyped))

@@ -14,8 +14,6 @@ use super::{Layout, layout::former_table};
 use crate::{
     Statement, ddl,
     error::{bad_sql, carry, unsupported},
-    names::Names,
-    syntax, typing,
 };
 
 fn statement(change: ViewChange) -> Result<Statement> {
@@ -62,7 +60,6 @@ pub(crate) fn create(
         return Ok(Statement::Nothing);
     }
     require_free(&name, catalog)?;
-    typing::check_conversions(&Names::of_view(catalog, None).plan(syntax::parse_query(&select)?)?)?;
     let first_spec = catalog.tables[&table].spec.clone().into();
     let source = StateSource { table, select, first_spec, retention, is_dropped: false };
     let layout = Layout::derive(&source, &catalog.tables[&table], tallyfold_summary::draw_seed())?;

@@ -16,7 +16,7 @@ use super::{
     flow,
     lookalikes::Lookalikes,
     name_of,
-    numerals::{keep_tiny, shorten_operands},
+    numerals::{mark_tiny, shorten_operands},
     scope::{Scope, Tables},
 };
 use crate::walk::WalkMut;
@@ -108,7 +108,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         self.inner_depth += 1;
-        keep_tiny(expr);
+        mark_tiny(expr);
         shorten_operands(expr);
         flow(super::quantifiers::prepare(expr))
     }

@@ -13,7 +13,7 @@ use super::{
     casts::{cast, narrowing_cast},
     functions::{checked, with_typed_count},
     name_of,
-    numerals::numeral,
+    numerals::{TINY, numeral},
     parts_of,
     quantifiers::{MAKE_ARRAY, element, marked},
 };
@@ -35,6 +35,7 @@ pub(super) fn respell(expr: Expr) -> Result<Expr> {
             let elem = times.map(|time| cast(time, (*item).clone())).collect();
             Expr::Array(ast::Array { elem, named: true })
         }
+        Expr::Cast { expr, data_type: ast::DataType::Unspecified, .. } => call(TINY, vec![*expr]),
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
             narrowing_cast(*expr, data_type)?
         }

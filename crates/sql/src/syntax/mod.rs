@@ -8,6 +8,7 @@ mod calls;
 mod casts;
 mod clauses;
 mod columns;
+mod definitions;
 mod dialect;
 mod expressions;
 mod functions;
@@ -55,6 +56,7 @@ use datafusion::{
         tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
     },
 };
+pub(crate) use definitions::require_read_alike;
 pub(crate) use dialect::spell_out;
 pub(crate) use expressions::{call, number};
 pub use grammar::Grammar;
@@ -62,6 +64,7 @@ pub(crate) use intervals::check_units;
 pub(crate) use joins::constraint;
 pub(crate) use labels::{LABEL, PLUS_SIGN};
 pub(crate) use limits::{check_text, check_tree};
+pub(crate) use numerals::TINY;
 pub(crate) use outer_using::joined_columns;
 pub use print::sql_of;
 pub(crate) use quantifiers::{WITH_EACH, WITH_LISTED};

@@ -7,6 +7,9 @@ use datafusion::sql::sqlparser::ast::{
 use super::{call, casts::cast, is_any_numeric, number, parts_of};
 use crate::types::MOST_DIGITS;
 
+/// The function that stands around a `NUMERIC` that is too small for a decimal, until typing sees what it meets.
+pub(crate) const TINY: &str = "tiny numeric";
+
 /// A number without an exponent, or as a double if it is too large or too small for a decimal. One
 /// with a point or an exponent is a decimal even if it is whole, so that `n / 1e6` has a fraction.
 pub(super) fn numeral(text: &str) -> Expr {
@@ -32,25 +35,41 @@ fn exact(text: &str) -> Option<Expr> {
     })
 }
 
-/// Takes a cast to plain `NUMERIC` off a number that is too small for a decimal, and that it would make 0.
-/// A parameter brings such a cast.
-pub(super) fn keep_tiny(expr: &mut Expr) {
+/// Takes the type off a cast to plain `NUMERIC` of a number that is too small for a decimal, so that it is respelt as
+/// a call of [`TINY`]. A parameter brings such a cast.
+pub(super) fn mark_tiny(expr: &mut Expr) {
     if let Expr::Cast { expr: value, data_type, .. } = expr
         && is_any_numeric(data_type)
         && is_tiny(value)
     {
-        *expr = Expr::Nested(value.clone());
+        *data_type = ast::DataType::Unspecified;
+        drop_casts(value);
+        **value = super::casts::written_cast(Expr::clone(value), ast::DataType::Float8);
     }
 }
 
 #[recursive::recursive]
-fn is_tiny(value: &Expr) -> bool {
+fn drop_casts(value: &mut Expr) {
+    if let Expr::Cast { expr, .. } = value {
+        *value = Expr::Nested(expr.clone());
+    }
+    if let Expr::Nested(expr) | Expr::UnaryOp { expr, .. } = value {
+        drop_casts(expr);
+    }
+}
+
+#[recursive::recursive]
+pub(super) fn is_tiny(value: &Expr) -> bool {
     match value {
         Expr::Nested(expr) | Expr::UnaryOp { expr, .. } => is_tiny(expr),
         Expr::Cast { expr, data_type, .. } => is_any_numeric(data_type) && is_tiny(expr),
-        Expr::Value(ast::ValueWithSpan { value: Value::Number(text, _), .. }) => {
-            let text = text.replace('_', "");
-            text.parse().is_ok_and(|size: f64| size < 1.0) && exact(&text).is_none()
+        Expr::Value(ast::ValueWithSpan {
+            value: Value::Number(text, _) | Value::SingleQuotedString(text),
+            ..
+        }) => {
+            let text = text.trim_ascii().trim_start_matches(['+', '-']).replace('_', "");
+            let is_zero = !text.trim_start_matches(['0', '.']).starts_with(char::is_numeric);
+            !is_zero && text.parse().is_ok_and(|size: f64| size < 1.0) && exact(&text).is_none()
         }
         _ => false,
     }

@@ -45,6 +45,11 @@ pub(super) fn marked(value: Expr, op: &BinaryOperator, is_any: bool, items: Expr
         }
         array => (WITH_EACH, vec![value, array]),
     };
+    if let (WITH_LISTED, [value, items @ ..]) = (name, &operands[..])
+        && let Some(by_fields) = super::rows::ordered_as_records(value, op, is_any, items)
+    {
+        return by_fields;
+    }
     let how = [Value::SingleQuotedString(op.to_string()), Value::Boolean(is_any)].map(Expr::value);
     call(name, how.into_iter().chain(operands).collect())
 }

@@ -18,7 +18,7 @@ use crate::{listed::MOST_FIELDS, walk::walk_expressions};
 /// The function that stands for a long list of constant rows, until typing makes a set of them.
 pub(crate) const LISTED_ROWS: &str = "listed rows";
 /// A shorter list is as quick to test row by row.
-const SHORTEST_SET: usize = 8;
+pub(super) const SHORTEST_SET: usize = 8;
 
 /// The same condition on the fields, if it is one on rows that are written out.
 pub(super) fn by_fields(condition: &Expr) -> Option<Expr> {
@@ -144,6 +144,34 @@ fn compared(left: &Expr, op: &BinaryOperator, right: &Expr) -> Option<Expr> {
     Some((0..last).rev().fold(test(last, op), |later, at| {
         binary(test(at, &strictly), &Or, binary(test(at, &Eq), &And, later))
     }))
+}
+
+/// `value op ANY (items)`, or else `ALL`, if it is an inequality of rows that are written out. The items of an array
+/// are records, so a NULL field equals a NULL and is greater than all else.
+pub(super) fn ordered_as_records(
+    value: &Expr,
+    op: &BinaryOperator,
+    is_any: bool,
+    items: &[Expr],
+) -> Option<Expr> {
+    let own = fields(value).filter(|_| matches!(op, Lt | LtEq | Gt | GtEq) && !items.is_empty())?;
+    let nested = |field: &Expr| Box::new(Expr::Nested(field.clone().into()));
+    let test = |item: &Expr| {
+        if matches!(item, Expr::Value(constant) if constant.value == Value::Null) {
+            return Some(item.clone());
+        }
+        let theirs = fields(item).filter(|it| it.len() == own.len())?;
+        let (lower, upper) =
+            if matches!(op, Lt | LtEq) { (&own, &theirs) } else { (&theirs, &own) };
+        let if_all_equal = Expr::value(Value::Boolean(matches!(op, LtEq | GtEq)));
+        Some(lower.iter().zip(upper).rev().fold(if_all_equal, |later, (&low, &high)| {
+            let by_value = Expr::IsTrue(binary(low.clone(), &Lt, high.clone()).into());
+            let by_null = binary(Expr::IsNotNull(nested(low)), &And, Expr::IsNull(nested(high)));
+            let is_equal = Expr::IsNotDistinctFrom(nested(low), nested(high));
+            binary(binary(by_value, &Or, by_null), &Or, binary(is_equal, &And, later))
+        }))
+    };
+    Some(joined(items.iter().map(test).collect::<Option<_>>()?, if is_any { &Or } else { &And }))
 }
 
 /// As a balanced tree, since a long list would make too deep a chain.

@@ -3,22 +3,29 @@
 //! In PostgreSQL it takes a `TIMESTAMP` from the one zone to the other, and moves a `TIMESTAMPTZ` the other way. A column
 //! here holds instants and does not keep how it was declared, so either answer could be hours off.
 
+use std::sync::{Arc, LazyLock};
+
 use datafusion::{
     common::{
         ScalarValue,
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{Expr, LogicalPlan, expr::ScalarFunction, ident, lit},
+    logical_expr::{Expr, LogicalPlan, ScalarUDF, expr::ScalarFunction, ident, lit},
 };
 use tallyfold_model::time::{DAY, Zone};
 
 use super::origins::{CHOOSING, FIRST_HANDED_ON, Origin, Root, alternatives, call_in, origins};
-use crate::{error::unsupported, state_tables, syntax::LABEL, types::TIMESTAMP};
+use crate::{error::unsupported, names::FUNCTIONS, state_tables, syntax::LABEL, types::TIMESTAMP};
 
 /// These give a time of the kind that they are given.
 const ROUNDING_OR_SHIFTING: [&str; 6] =
     ["date_trunc", "date_bin", "time_bucket", super::GAPFILL, "+", "-"];
+
+/// The function of an `AT TIME ZONE` in the text of a stored view. Only its address tells it from the usual one, so
+/// that the view's expressions still equal those of a statement.
+pub(crate) static STORED_CONVERSION: LazyLock<Arc<ScalarUDF>> =
+    LazyLock::new(|| Arc::new(ScalarUDF::clone(&FUNCTIONS.scalars["timezone"])));
 
 /// Fails if a plan that is not yet typed has the idiom. A view that outlives its rows is passed over, since its
 /// history can be read in no other way.
@@ -29,7 +36,7 @@ pub(crate) fn check_conversions(plan: &LogicalPlan) -> Result<()> {
         }
         step.apply_expressions(|value| {
             value.apply(|node| match conversion(node) {
-                Some((zone, time)) if is_in_other_zone(time, zone, &step.inputs(), Root::of(plan)) => {
+                Some((zone, time)) if is_in_other_zone(time, zone, is_stored(node), &step.inputs(), Root::of(plan)) => {
                     Err(unsupported(
                         "a column holds instants, also if it is a TIMESTAMP, so \"AT TIME ZONE\" with one zone and then \
                          another would convert it the wrong way for one of the two types; convert it once for its local time, or first cast it \
@@ -53,13 +60,26 @@ fn conversion(value: &Expr) -> Option<(&Expr, &Expr)> {
     }
 }
 
-/// Whether the time may stem from a column that has been converted to another zone than this one.
-fn is_in_other_zone(time: &Expr, zone: &Expr, inputs: &[&LogicalPlan], root: Root) -> bool {
+fn is_stored(conversion: &Expr) -> bool {
+    matches!(conversion, Expr::ScalarFunction(call) if Arc::ptr_eq(&call.func, &STORED_CONVERSION))
+}
+
+/// Whether the time may stem from a column that has been converted to another zone than this one. In a stored view
+/// only UTC counts as that other zone, since version 12 took and answered the rest.
+fn is_in_other_zone(
+    time: &Expr,
+    zone: &Expr,
+    is_stored: bool,
+    inputs: &[&LogicalPlan],
+    root: Root,
+) -> bool {
     stems_from(time, inputs, root, &|origin, root| {
         let Origin::Computed(value, input) = origin else { return false };
         conversion(value).is_some_and(|(first, time)| {
-            stems_from(time, input.as_slice(), root, &is_column_of_times)
-                && plain_zone(first, input.as_slice()) != plain_zone(zone, inputs)
+            stems_from(time, input.as_slice(), root, &is_column_of_times) && {
+                let first = plain_zone(first, input.as_slice());
+                first != plain_zone(zone, inputs) && (!is_stored || first == lit("utc"))
+            }
         })
     })
 }

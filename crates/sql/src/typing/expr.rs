@@ -29,7 +29,7 @@ use crate::{
     error::{bad_sql, carry, unsupported},
     parameters, scalar,
     size::{constant_bytes, total_bytes},
-    syntax::{LABEL, LISTED_ROWS, MATCH_CONDITION, WITH_EACH, WITH_LISTED},
+    syntax::{LABEL, LISTED_ROWS, MATCH_CONDITION, TINY, WITH_EACH, WITH_LISTED},
     template::condition_name,
     types::{MOST_DIGITS, canonical, common, holds, is_numeric, type_name},
 };
@@ -290,13 +290,16 @@ impl<'a> Typer<'a> {
             Expr::ScalarFunction(ref call) if super::GAP_FUNCTIONS.contains(&call.name()) => {
                 return Err(super::gaps::misplaced(&expr));
             }
+            Expr::ScalarFunction(call) if call.name() == TINY => {
+                return Err(super::tiny::too_small());
+            }
             other => other,
         };
         // A text that has been folded looks like a quoted constant, which beside bytes is bytes.
         let has_no_type = |it: &Expr| is_quoted(it) || matches!(it, Expr::Placeholder(_));
         let joins_values = matches!(&expr, Expr::ScalarFunction(call)
             if call.name() == "||" && !call.args.iter().any(has_no_type));
-        let mut expr = expr.map_children(|part| self.typed(part).map(Transformed::yes)).data()?;
+        let mut expr = self.with_typed_operands(expr)?;
         if let (true, Expr::ScalarFunction(call)) = (joins_values, &mut expr)
             && call.args.iter().any(is_quoted)
         {

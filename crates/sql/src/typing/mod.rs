@@ -25,6 +25,7 @@ mod reals;
 mod recursion;
 mod stored_sums;
 mod time;
+mod tiny;
 mod uses;
 mod using;
 mod window;
@@ -34,7 +35,7 @@ use std::{cell::Cell, sync::Arc};
 
 use arrow::datatypes::{DataType, Field};
 pub(crate) use bucket::keep_buckets_to_version_11;
-pub(crate) use conversions::check_conversions;
+pub(crate) use conversions::{STORED_CONVERSION, check_conversions};
 use datafusion::{
     common::{
         DFSchema, DFSchemaRef, ExprSchema, NullEquality, ScalarValue,
@@ -83,7 +84,6 @@ pub(crate) fn typed_with_kinds(
     clock: Option<Clock>,
 ) -> Result<(LogicalPlan, Vec<DataType>)> {
     let plan = stored_sums::with_wide_products(uses::marked(gaps::marked(plan)?)?)?;
-    let plan = reals::with_rounded_comparisons(plan)?;
     let run = |pass: &Pass| -> Result<_> {
         let plan = typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?;
         let fields = plan.schema().fields().iter();

@@ -5,24 +5,12 @@
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::{
-        ScalarValue,
-        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
-    },
-    error::Result,
+    common::ScalarValue,
     logical_expr::{Expr, LogicalPlan, TableScan},
 };
 
-use super::{
-    compare::compares,
-    origins::{CHOOSING, FIRST_HANDED_ON, Origin, Root, alternatives, call_in, origins, rewritten},
-};
-use crate::{
-    scalar,
-    syntax::{WITH_EACH, WITH_LISTED},
-    table_of,
-    types::holds,
-};
+use super::origins::{CHOOSING, FIRST_HANDED_ON, Origin, Root, alternatives, call_in, origins};
+use crate::{table_of, types::holds};
 
 /// Of several alternatives, PostgreSQL takes the greatest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,62 +24,6 @@ enum Float {
 /// Whether the column at a position of a plan that is not yet typed is a `REAL`.
 pub(crate) fn is_real(step: &LogicalPlan, at: usize) -> bool {
     of_column(step, at, Root::of(step)) == Float::Real
-}
-
-/// Rounds each `REAL` that is compared with a constant of that type. A column keeps all the digits that it is given,
-/// and would not equal the same number as a `REAL`.
-pub(super) fn with_rounded_comparisons(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let search = plan.apply_with_subqueries(|step| {
-        step.apply_expressions(|it| {
-            Ok(if casts_to_real(it) {
-                TreeNodeRecursion::Stop
-            } else {
-                TreeNodeRecursion::Continue
-            })
-        })
-    });
-    if search? != TreeNodeRecursion::Stop {
-        return Ok(plan);
-    }
-    let whole = plan.clone();
-    rewritten(plan, |node, inputs| {
-        let (values, others): (Vec<&Expr>, Vec<&Expr>) = match (&node, call_in(&node)) {
-            (Expr::BinaryExpr(it), _) if compares(it.op) => {
-                (vec![&it.left, &it.right], vec![&it.left, &it.right])
-            }
-            (Expr::Between(it), _) => {
-                (vec![&it.expr, &it.low, &it.high], vec![&it.expr, &it.low, &it.high])
-            }
-            (Expr::InList(it), _) => (vec![&it.expr], it.list.iter().collect()),
-            (_, Some((WITH_LISTED | WITH_EACH, [_, _, value, items @ ..]))) => {
-                (vec![value], items.iter().collect())
-            }
-            _ => return Transformed::no(node),
-        };
-        let root = Root::of(&whole);
-        let is_real_constant = |it: &Expr| {
-            !it.any_column_refs() && casts_to_real(it) && of_value(it, None, root) == Float::Real
-        };
-        if !others.into_iter().any(is_real_constant) {
-            return Transformed::no(node);
-        }
-        let is_stored_real = |value: &&Expr| {
-            value.any_column_refs()
-                && inputs.iter().any(|&input| of_value(value, Some(input), root) == Float::Real)
-        };
-        let reals = Vec::from_iter(values.into_iter().filter(is_stored_real));
-        let rounded = node.clone().map_children(|part| {
-            Ok(match reals.contains(&&part) {
-                true => Transformed::yes(scalar::call("float4", vec![part])),
-                false => Transformed::no(part),
-            })
-        });
-        rounded.unwrap_or_else(|_| Transformed::no(node.clone()))
-    })
-}
-
-fn casts_to_real(value: &Expr) -> bool {
-    value.exists(|it| Ok(matches!(call_in(it), Some(("float4", _))))).unwrap_or(false)
 }
 
 fn of_column(step: &LogicalPlan, at: usize, root: Root) -> Float {

@@ -61,7 +61,7 @@ const GRAMMAR: &[(&str, &str, &str)] = &[
     ),
     (
         "$T",
-        "ts::timestamptz; ts::timestamptz; seen::timestamptz; ts::timestamp; TIMESTAMP '2024-01-31 23:30:00'; \
+        "ts#; ts#; seen#; ts::timestamp; TIMESTAMP '2024-01-31 23:30:00'; \
          TIMESTAMP '2018-03-25 02:30+05'; TIMESTAMPTZ '2018-10-28 02:30 Europe/Zurich'",
         "$T + INTERVAL '1 month'; $T - INTERVAL '1 year 2 days 00:30'; $T + ($I) * INTERVAL '7 min'; \
          ($Y) + INTERVAL '90 minutes'; ($Y)::timestamp; date_trunc('quarter', $T); \
@@ -92,7 +92,7 @@ const GRAMMAR: &[(&str, &str, &str)] = &[
 pub fn query(chance: &mut Chance) -> String {
     let mark = pick(chance, &["$B", "$I", "$D", "$F", "$S", "$T", "$Y"]);
     let depth = chance.random_range(1..4);
-    format!("SELECT {}, count(*), sum(n) FROM t GROUP BY 1", expand(chance, mark, depth))
+    format!("SELECT {}, count(*), sum(n) FROM t GROUP BY 1", expression(chance, mark, depth))
 }
 
 /// A query that shows which kind of timestamp an expression is, or how intervals group and sort.
@@ -101,10 +101,20 @@ pub fn query_of_time(chance: &mut Chance) -> String {
     match chance.random_range(0..3) {
         0 => format!(
             "SELECT count(*) AS c0, sum(n) AS c1 FROM t GROUP BY {0} ORDER BY {0}, c0",
-            expand(chance, "$V", depth) + " + (day - day) * INTERVAL '1 day'"
+            expression(chance, "$V", depth) + " + (day - day) * INTERVAL '1 day'"
         ),
-        _ => format!("SELECT ({})::text, count(*) FROM t GROUP BY 1", expand(chance, "$T", depth)),
+        _ => format!(
+            "SELECT ({})::text, count(*) FROM t GROUP BY 1",
+            expression(chance, "$T", depth)
+        ),
     }
+}
+
+/// Two zones around a bare column are refused, so a column that is marked `#` is cast if it may meet two.
+fn expression(chance: &mut Chance, mark: &str, depth: u32) -> String {
+    let text = expand(chance, mark, depth);
+    let conversions = text.matches("AT TIME ZONE").chain(text.matches("timezone(")).count();
+    text.replace('#', if conversions > 1 { "::timestamptz" } else { "" })
 }
 
 fn expand(chance: &mut Chance, mark: &str, depth: u32) -> String {
