@@ -77,7 +77,12 @@ impl Tokens {
                     let mut current_at = current_at.lock();
                     *current_at = current_at.max(since);
                 }
-                let Some(token) = ledger.tokens().get(&hash).cloned() else { return Ok(None) };
+                // A ledger of release 0.5 admits requests for a moment before its tokens are migrated.
+                let knows_schemas = ledger.version().has(tallyfold_model::Version::V12);
+                let Some(mut token) = ledger.tokens().get(&hash).cloned() else { return Ok(None) };
+                if !knows_schemas {
+                    token.rights.forget_whole_schemas();
+                }
                 let rights = token.rights_at(match token.rights.limits().expires_micros {
                     Some(_) => time.now_micros(ledger).await,
                     None => i64::MIN,

@@ -242,6 +242,9 @@ impl Scope {
                 inexact = self.doubts_total(follows_rows);
                 bound = statistic_of(&call.func).and_then(|statistic| statistic.bound());
             }
+            Expr::ScalarFunction(call) if call.name() == "relabel" => {
+                return self.of(&call.args[0]);
+            }
             Expr::ScalarFunction(call) => {
                 bound = finished_statistic(&call.func).and_then(|it| it.bound())
             }

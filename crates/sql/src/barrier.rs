@@ -151,18 +151,27 @@ fn may_fail_on_others(view: &LogicalPlan) -> bool {
 fn can_fail(node: &Expr, schema: &DFSchema) -> bool {
     let call = match node {
         Expr::BinaryExpr(BinaryExpr { op, .. }) => return op.is_numerical_operators(),
+        Expr::ScalarSubquery(it) => return it.subquery.max_rows().is_none_or(|rows| rows > 1),
         Expr::ScalarFunction(call) => call,
         _ => return false,
     };
     let variables = call.args.iter().filter(|it| it.as_literal().is_none());
     let given: Result<Vec<_>> = variables.map(|it| it.get_type(schema)).collect();
     let (Ok(given), Ok(result)) = (given, node.get_type(schema)) else { return true };
-    let is_narrower =
-        |it: &DataType| it.primitive_width().is_some_and(|it| Some(it) < result.primitive_width());
+    let fits = |from: &DataType| match (from.primitive_width(), &result) {
+        // A byte has fewer than two and a half digits.
+        (Some(bytes), &DataType::Decimal128(digits, places)) => {
+            from.is_integer() && 5 * bytes as i32 <= 2 * (i32::from(digits) - i32::from(places))
+        }
+        (Some(bytes), to) => {
+            (from.is_integer() || to.is_floating()) && Some(bytes) < to.primitive_width()
+        }
+        (None, _) => false,
+    };
     match result {
         DataType::Utf8 => false,
         _ if result.is_temporal() => given.contains(&DataType::Utf8),
-        _ if call.name() == "cast" => !given.iter().all(is_narrower),
+        _ if call.name() == "cast" => !given.iter().all(fits),
         _ => result != DataType::Boolean,
     }
 }

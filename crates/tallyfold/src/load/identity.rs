@@ -375,11 +375,11 @@ impl Saved {
         }
     }
 
-    /// The batches that other files of its name have saved since this one's first, and that count.
-    pub fn later_namesakes(&self, source: &Source) -> Vec<&Span> {
+    /// The batches that other files and pipes have saved since this one's first, and that count.
+    pub fn later_batches(&self, source: &Source) -> Vec<&Span> {
         let own =
             self.files.get(source).and_then(|it| it.spans.values().map(|it| it.snapshot).min());
-        let others = self.files.iter().filter(|(it, _)| it.label == source.label && *it != source);
+        let others = self.files.iter().filter(|(it, _)| *it != source);
         let spans = others.flat_map(|(_, record)| record.spans.values());
         spans.filter(|it| !it.is_removed && own.is_some_and(|own| it.snapshot > own)).collect()
     }

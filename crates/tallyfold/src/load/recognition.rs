@@ -122,12 +122,12 @@ impl Loader {
         saved: &Saved,
     ) -> Result<()> {
         let is_pipe = input.name == input::STDIN && self.alias.is_none();
-        let later = saved.later_namesakes(source);
+        let later = saved.later_batches(source);
         if !is_pipe || self.table.key.is_none() || later.is_empty() {
             return Ok(());
         }
         let doubt =
-            || in_doubt("a later pipe may have replaced its rows, and it begins like", source);
+            || in_doubt("a later load may have replaced its rows, and it begins like", source);
         let keys_of = async |span: &Span| -> Result<_> {
             let parts = self.rows_left(&span.batch, None).await?.ok_or_else(doubt)?;
             distinct_keys(&parts, &self.table).ok_or_else(doubt)

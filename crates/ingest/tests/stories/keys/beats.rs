@@ -49,6 +49,8 @@ async fn a_row_of_another_partition_is_delivered_while_its_batch_waits_for_the_b
     let is_shared = |entry: &&Snapshot| entries.iter().filter(|it| it == entry).count() >= 10;
     let sharing = entries.iter().filter(is_shared).count();
     assert!(sharing >= 450, "{sharing} of 600 batches shared an entry");
+    let with_part = saved.iter().filter(|it| has_part(it.0) && is_shared(&&it.2)).count();
+    assert!(with_part >= 45, "{with_part} of 60 batches with a part shared an entry");
 
     for (batch, rows) in (0..BATCHES).step_by(10).map(sent) {
         let parts = story.parts(&batch).await;
