@@ -5,24 +5,35 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::PlacedKey;
+use tallyfold_host::{Demand, Gauge, Turn};
 use tallyfold_model::{
     Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, TableId,
     TimeSpan, Version,
 };
+use tokio::time::Instant;
 
 use crate::{
-    Claim, Commit, HandOver, KeySearch, Ledger,
+    Arrival, Claim, Commit, HandOver, KeySearch, Ledger,
     rules::{Command, Finding, KeyChange, LogPosition, dropped},
     storage::View,
 };
 
-/// A replica submits changes of at most so many keys at a time. A flood of new keys would otherwise queue
-/// for longer than any commit or heartbeat can wait, and go on being applied after its senders had gone.
-pub(crate) const MOST_KEYS_IN_FLIGHT: usize = 1 << 15;
+/// A replica submits changes of so many keys at a time, and more only while they do not queue.
+const FEWEST_KEYS_IN_FLIGHT: usize = 1 << 15;
+const MOST_KEYS_IN_FLIGHT: usize = 1 << 17;
+/// For how long they may stand in queues, in which commits stand too.
+const KEY_SLACK: Duration = Duration::from_millis(30);
+
+/// The window for changes of keys. A flood of new keys would otherwise queue for longer than any commit or
+/// heartbeat can wait, and go on being applied after its senders had gone.
+pub(crate) fn window_of_keys() -> Gauge {
+    Gauge::new(FEWEST_KEYS_IN_FLIGHT..=MOST_KEYS_IN_FLIGHT, FEWEST_KEYS_IN_FLIGHT, KEY_SLACK)
+}
 
 /// Keys, each under every partition that owns it for some times.
 pub type KeysByOwner = BTreeMap<PartitionId, Vec<KeyFingerprint>>;
@@ -246,10 +257,20 @@ impl Ledger {
 
     /// Waits until this replica shows the change, and gives its snapshot.
     pub async fn change_keys(&self, table: TableId, change: KeyChange) -> Result<Snapshot> {
-        let keys = change.keys().len().min(MOST_KEYS_IN_FLIGHT);
-        let _turn = self.0.keys_in_flight.acquire_many(keys as u32).await;
-        let (at, mut answers) = self.0.submit(vec![Command::Keys(table, change)]).await?;
+        let (window, keys) = (&self.0.keys_in_flight, change.keys().len());
+        let places = keys.min(FEWEST_KEYS_IN_FLIGHT);
+        let demand = Demand { turn: Turn::current(), places, cost: places as u64 };
+        let _places = window.enter(table.0.into(), demand, Duration::MAX).await;
+        // Changes that others are about to wait for take no beat, which would pass for a queue.
+        let is_awaited = 2 * window.places.taken() > window.places.width();
+        let arrival = if is_awaited { Arrival::Awaited } else { Arrival::current() };
+        let (began, command) = (Instant::now(), Command::Keys(table, change));
+        let (at, mut answers) = arrival.scope(self.0.submit(vec![command])).await?;
         self.reached(at).await;
+        match is_awaited {
+            true => window.note(began, 0),
+            false => window.note_possible(began.elapsed()),
+        }
         answers.remove(0).map(|_| at)
     }
 }

@@ -10,9 +10,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyfold_host::{Host, Reserve};
+use tallyfold_host::{Gauge, Host, Reserve};
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Snapshot};
-use tokio::sync::{Semaphore, SetOnce, watch};
+use tokio::sync::{SetOnce, watch};
 
 use crate::{
     Config, LedgerHead, Outdated, Storage,
@@ -42,8 +42,8 @@ pub(crate) struct Node {
     pub wall_time: crate::wall_time::WallTime,
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
-    /// A permit for each key whose owners it is changing.
-    pub keys_in_flight: Semaphore,
+    /// A place for each key whose owners it is changing.
+    pub keys_in_flight: Gauge,
     /// How many of a gateway's [probes](crate::isolation) in a row have reached no majority.
     pub isolation: Mutex<crate::isolation::Isolation>,
     /// That of the running incarnation, or of the next.
@@ -106,7 +106,7 @@ impl Node {
             peer_reports: PeerReports::default(),
             wall_time: Default::default(),
             sound_members: Mutex::default(),
-            keys_in_flight: Semaphore::new(crate::directory::MOST_KEYS_IN_FLIGHT),
+            keys_in_flight: crate::directory::window_of_keys(),
             isolation: Mutex::default(),
             left_off: Mutex::default(),
             forced_entry: Mutex::default(),

@@ -9,8 +9,6 @@
 //! committed. That one narrows as soon as commits take longer than they must, so backlogs get what the live
 //! traffic leaves.
 
-mod gauge;
-
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
@@ -19,13 +17,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyfold_host::{Admitted, Backlog, Budget, Class, Host, Place, Turn, Work};
+use tallyfold_host::{Admitted, Backlog, Budget, Class, Gauge, Host, Place, Turn, Work};
 use tallyfold_model::{Code, Error, Result, TableId};
 use tokio::time::Instant;
 
-use self::gauge::{Gauge, WIDEST};
 use super::write::Parcel;
 
+const WIDEST: usize = 1024;
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A backlog that is refused comes back at once, and its refusals would take the cores from the work.
 const LONGEST_BACKLOG_WAIT: Duration = Duration::from_secs(8);
@@ -89,8 +87,8 @@ impl Window {
         let of_backlogs = host.background_width().max(FEWEST_OF_BACKLOGS);
         let (flows, earlier_flows, latest_micros) = Default::default();
         Self {
-            copies: Gauge::new(FEWEST_COPIES, WIDEST, COPY_SLACK),
-            backlogs: Gauge::new(of_backlogs, 2 * of_backlogs, BACKLOG_SLACK),
+            copies: Gauge::new(FEWEST_COPIES..=WIDEST, WIDEST, COPY_SLACK),
+            backlogs: Gauge::new(of_backlogs..=WIDEST, 2 * of_backlogs, BACKLOG_SLACK),
             under_way: Backlog::default(),
             senders: Senders { since: Instant::now(), flows, earlier_flows, latest_micros }.into(),
             host,
@@ -193,11 +191,11 @@ impl Permit<'_> {
         let class = if is_backlog { Class::Backlog } else { Class::Live };
         let turn = Turn { class, rank: is_busy.into() };
         if is_backlog {
-            let place = window.backlogs.enter(flow, turn, window.backlog_patience()).await;
+            let place = window.backlogs.enter(flow, turn.into(), window.backlog_patience()).await;
             self._of_backlogs = Some(place.ok_or_else(full)?);
             self.is_awaited = window.backlogs.is_full();
         }
-        let _place = window.copies.enter(flow, turn, LONGEST_WAIT).await.ok_or_else(full)?;
+        let _place = window.copies.enter(flow, turn.into(), LONGEST_WAIT).await.ok_or_else(full)?;
         self.under_way = Some(window.under_way.track());
         let began = Instant::now();
         self.began = Some((began, bytes));

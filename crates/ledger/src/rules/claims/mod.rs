@@ -117,7 +117,11 @@ impl Claim {
     /// The owners of a key after this claim. It has none only if there is no home.
     pub fn applied_to(&self, key: KeyFingerprint, owners: Option<Owners>) -> Option<Owners> {
         let owners = owners.or_else(|| self.home_of(key).map(Owners::only))?;
-        Some(owners.doubted(None).reserving(self.reservations.get(&key).copied()))
+        match self.reservations.get(&key).copied() {
+            // Every replica does this for each new key, on the one thread that applies the log.
+            None if owners.doubted_at().is_none() => Some(owners),
+            reservation => Some(owners.doubted(None).reserving(reservation)),
+        }
     }
 
     /// The same for a claim of only some of its times.

@@ -4,13 +4,13 @@
 //! can be, all of them stood in some queue, and the window narrows. A large batch or a frozen worker does
 //! not have that effect, since others still go through quickly.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use parking_lot::Mutex;
-use tallyfold_host::{Place, Queue, Turn};
 use tokio::time::Instant;
 
-pub const WIDEST: usize = 1024;
+use crate::{Demand, Place, Queue};
+
 /// A period lasts at least this long, and until a batch that began in it has ended.
 const PERIOD: Duration = Duration::from_millis(100);
 /// For so long after it has narrowed, it widens by small steps.
@@ -20,9 +20,11 @@ const FORGETTING: u32 = 2000;
 /// A batch is allowed the time that its bytes take at this speed, so that a large one is not taken for late.
 const BYTES_PER_SECOND: f64 = 4e6;
 
+/// Places for work that is on its way to other nodes. There are more of them the longer that way is.
 pub struct Gauge {
+    /// Its width is the window's.
     pub places: Queue,
-    narrowest: usize,
+    widths: RangeInclusive<usize>,
     idle_width: usize,
     slack: Duration,
     readings: Mutex<Readings>,
@@ -34,23 +36,23 @@ struct Readings {
     period: Instant,
     /// Of this period, less the allowance for its bytes.
     quickest: Duration,
-    /// The most batches that have held a place or waited for one in this period.
+    /// The most places that have been held or waited for in this period.
     most_in_demand: usize,
 }
 
 impl Gauge {
     /// It is wider than `idle_width` only while batches need that, so a storm finds it no wider.
     /// `slack` is the time in queues that is put up with.
-    pub fn new(narrowest: usize, idle_width: usize, slack: Duration) -> Self {
+    pub fn new(widths: RangeInclusive<usize>, idle_width: usize, slack: Duration) -> Self {
         let (best, quickest, period) = (Duration::MAX, Duration::MAX, Instant::now());
         let readings =
             Readings { best, narrowed: None, period, quickest, most_in_demand: 0 }.into();
-        Self { places: Queue::new(idle_width), narrowest, idle_width, slack, readings }
+        Self { places: Queue::new(idle_width), widths, idle_width, slack, readings }
     }
 
-    /// Waits for a place, in turns with the other flows.
-    pub async fn enter(&self, flow: u64, turn: Turn, patience: Duration) -> Option<Place> {
-        self.places.portion(Some(flow), usize::MAX).enter_within(turn.into(), patience).await
+    /// Waits for places, in turns with the other flows.
+    pub async fn enter(&self, flow: u64, demand: Demand, patience: Duration) -> Option<Place> {
+        self.places.portion(Some(flow), usize::MAX).enter_within(demand, patience).await
     }
 
     /// Whether the next batch would have to wait.
@@ -92,8 +94,8 @@ impl Gauge {
             false if narrowed.is_some_and(|at| at.elapsed() < CAUTION) => width + width.div_ceil(8),
             false => width + width.div_ceil(2),
         };
-        let widest = (2 * most_in_demand).min(WIDEST).max(self.idle_width);
-        self.places.set_width(wanted.clamp(self.narrowest, widest));
+        let widest = (2 * most_in_demand).min(*self.widths.end()).max(self.idle_width);
+        self.places.set_width(wanted.clamp(*self.widths.start(), widest));
         *readings = Readings {
             best: best + period.elapsed() / FORGETTING,
             narrowed: is_queueing.then(Instant::now).or(narrowed),
@@ -110,7 +112,7 @@ mod tests {
 
     /// The width of a full window, after its batches have taken one time and then another.
     async fn width_after(before_ms: u64, after_ms: u64) -> usize {
-        let gauge = Gauge::new(4, 8, Duration::from_millis(30));
+        let gauge = Gauge::new(4..=1024, 8, Duration::from_millis(30));
         gauge.note_possible(Duration::from_millis(before_ms));
         for _ in 0..10 {
             let (_all, began) = (gauge.places.try_enter(gauge.places.width()), Instant::now());
