@@ -2,7 +2,8 @@
 
 use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
-use arrow::ipc::writer::StreamWriter;
+use arrow_ipc::CompressionType;
+use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -35,7 +36,21 @@ impl Format {
 /// Rows as a body of [`Format::Arrow`].
 pub fn arrow_stream(rows: &RecordBatch) -> Result<Bytes, ArrowError> {
     let body = Vec::with_capacity(rows.get_array_memory_size() + 2_048);
-    let mut writer = StreamWriter::try_new(body, &rows.schema())?;
+    write_stream(rows, body, IpcWriteOptions::default())
+}
+
+/// The same for a sender of many rows, whose link would otherwise be slower than the cluster.
+pub fn compressed_arrow_stream(rows: &RecordBatch) -> Result<Bytes, ArrowError> {
+    let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::ZSTD))?;
+    write_stream(rows, Vec::new(), options.try_with_compression_level(Some(1))?)
+}
+
+fn write_stream(
+    rows: &RecordBatch,
+    body: Vec<u8>,
+    options: IpcWriteOptions,
+) -> Result<Bytes, ArrowError> {
+    let mut writer = StreamWriter::try_new_with_options(body, &rows.schema(), options)?;
     writer.write(rows)?;
     Ok(writer.into_inner()?.into())
 }

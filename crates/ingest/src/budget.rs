@@ -8,9 +8,16 @@ const OVERHEAD_BYTES: usize = 32 << 10;
 
 /// Refuses rather than queues: a client that is told so can wait without costing us memory.
 pub fn admit(budget: &Budget, bytes: usize) -> Result<Reservation> {
-    budget.try_reserve(bytes + OVERHEAD_BYTES).ok_or_else(|| {
-        Error::new(Code::Overloaded, "too many batches are on their way; send this one again")
-    })
+    budget.try_reserve(bytes + OVERHEAD_BYTES).ok_or_else(too_many)
+}
+
+/// The same for what an admitted batch has grown by. It fits if the batch is alone.
+pub fn admit_growth(budget: &Budget, bytes: usize) -> Result<Reservation> {
+    budget.try_reserve(bytes.min(budget.total_bytes() / 2)).ok_or_else(too_many)
+}
+
+fn too_many() -> Error {
+    Error::new(Code::Overloaded, "too many batches are on their way; send this one again")
 }
 
 /// Waits for space, for a batch whose client cannot send it again. All such batches share half of the

@@ -67,7 +67,11 @@ pub use self::{
     stage::{Provenance, StagedBatch},
     writer::CopiedRows,
 };
-use crate::{Config, Dictionaries, Format, Relay, budget::admit, expiry::Coordinator};
+use crate::{
+    Config, Dictionaries, Format, Relay,
+    budget::{admit, admit_growth},
+    expiry::Coordinator,
+};
 
 /// The name is in every ledger record of the producer's.
 const LONGEST_PRODUCER_BYTES: usize = 256;
@@ -436,8 +440,11 @@ impl Intake {
         let is_a_part = may_be_a_part && ledger.find_parts(table.id, batch).await?.len() > 1;
         let saved = saved.filter(|_| !is_a_part);
         let form = self.0.deltas.likely_form(table.id);
-        let (parcel, _reservation) =
+        let (parcel, reservation) =
             self.0.packer.pack_for(form, table, ledger.catalog(), batch, format, body).await?;
+        // The packer counts only large batches, and a compressed body is no measure of a small one.
+        let growth = parcel.heap_bytes().checked_sub(body.len()).filter(|_| reservation.is_none());
+        let _growth = growth.map(|bytes| admit_growth(&self.0.budget, bytes)).transpose()?;
         // A 410 has a producer drop all of a batch, and a consumer go on past it.
         let is_all_old =
             table.watermark.is_above(parcel.zone_map.times) && (clause.is_none() || is_replacement);

@@ -8,13 +8,21 @@ use futures::{Stream, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use tallyfold_client::{Failure, Gateways, QueryRequest, Receipt, arrow_stream};
+use tallyfold_client::{
+    Failure, Gateways, QueryRequest, Receipt, arrow_stream, compressed_arrow_stream,
+};
 use tokio::time::Instant;
 
 use super::{Batch, Delivery, Fleet, Reading, Schedule, Variant, body, now_s};
 
 /// Enough batches at once to keep group commits full.
 pub const IN_FLIGHT: usize = 256;
+
+/// A producer's first batch takes a dozen round trips between sites, for its home, its keys, its copies and its commit.
+const HISTORY_IN_FLIGHT: usize = 640;
+
+/// A batch of so many rounds is a file of past readings, which is sent compressed.
+const FEWEST_COMPRESSED_ROUNDS: u16 = 4;
 
 /// Picking these takes under a millisecond.
 const EDITS_A_STEP: f64 = 1000.0;
@@ -166,7 +174,8 @@ impl Feed {
         let progress = progress.with_finish(ProgressFinish::AndClear);
 
         let mut all = Vec::with_capacity(history.len());
-        let mut sending = std::pin::pin!(self.send_all(stream::iter(history)));
+        let mut sending =
+            std::pin::pin!(self.send_at_once(stream::iter(history), HISTORY_IN_FLIGHT));
         while let Some(sent) = sending.next().await {
             sent.outcome.clone().context("loading the history")?;
             progress.inc(1);
@@ -189,12 +198,20 @@ impl Feed {
         self: &Arc<Self>,
         deliveries: impl Stream<Item = Delivery>,
     ) -> impl Stream<Item = Sent> {
+        self.send_at_once(deliveries, IN_FLIGHT * self.fleet.size().regions)
+    }
+
+    fn send_at_once(
+        self: &Arc<Self>,
+        deliveries: impl Stream<Item = Delivery>,
+        in_flight: usize,
+    ) -> impl Stream<Item = Sent> {
         // A task each, so that batches are made on every core.
         let send = |delivery| {
             let feed = self.clone();
             tokio::spawn(async move { feed.send(delivery, UNHURRIED, |_| ()).await })
         };
-        let sent = deliveries.map(send).buffer_unordered(IN_FLIGHT * self.fleet.size().regions);
+        let sent = deliveries.map(send).buffer_unordered(in_flight);
         sent.map(|sent| sent.expect("sending a batch does not panic"))
     }
 
@@ -207,7 +224,9 @@ impl Feed {
     ) -> Sent {
         let table = body::record_batch(&self.fleet, &batch, &corrections)
             .expect("the columns are well formed");
-        let body = arrow_stream(&table).expect("memory takes every write");
+        let is_bundle = batch.rounds.count >= FEWEST_COMPRESSED_ROUNDS;
+        let encode = if is_bundle { compressed_arrow_stream } else { arrow_stream };
+        let body = encode(&table).expect("memory takes every write");
         let rows = table.num_rows() as u64;
         drop(table);
         let producer = batch.producer_name();
