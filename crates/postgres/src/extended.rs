@@ -107,7 +107,7 @@ impl Connection {
         parameter_types.resize(parameter_types.len().max(parameter_count(&sql)?), UNTYPED);
         self.session
             .statements
-            .add(name, Statement::new(sql, parameter_types, self.session.settings.zone()))?;
+            .add(name, Statement::new(sql, parameter_types, &self.session.settings))?;
         self.link.send(Backend::ParseComplete(ParseComplete::new())).await
     }
 

@@ -10,7 +10,10 @@ use parking_lot::Mutex;
 use tallyfold_model::time::SessionZone;
 use tallyfold_sql::{OutputColumn, PostgresType, postgres_type};
 
-use crate::report::{Report, Result};
+use crate::{
+    report::{Report, Result},
+    settings::Settings,
+};
 
 /// What one takes besides its name, its text and its types.
 const ENTRY_BYTES: usize = 256;
@@ -29,8 +32,12 @@ pub struct Statements {
 pub struct Statement {
     pub sql: Arc<str>,
     pub parameter_types: Arc<[u32]>,
-    /// The zone in which it was prepared, until that has been written into its constants.
+    /// The zone in which it was read, until that has been written into its constants.
     pub zone: Option<SessionZone>,
+    /// Its text from before that.
+    pub first_sql: Option<Arc<str>>,
+    /// A digest of the search path by which it was read.
+    pub path: u64,
     told: Arc<Mutex<Option<Told>>>,
 }
 
@@ -43,11 +50,13 @@ struct Told {
 }
 
 impl Statement {
-    pub fn new(sql: String, parameter_types: Vec<u32>, zone: SessionZone) -> Self {
+    pub fn new(sql: String, parameter_types: Vec<u32>, settings: &Settings) -> Self {
         Self {
             sql: sql.into(),
             parameter_types: parameter_types.into(),
-            zone: Some(zone),
+            zone: Some(settings.zone()),
+            first_sql: None,
+            path: settings.path_digest(),
             told: Arc::default(),
         }
     }
@@ -74,7 +83,8 @@ impl Statement {
     }
 
     pub fn bytes(&self, name: &Option<String>) -> usize {
-        shown(name).len() + self.sql.len() + size_of_val(&*self.parameter_types)
+        let first_bytes = self.first_sql.as_ref().map_or(0, |it| it.len());
+        shown(name).len() + self.sql.len() + first_bytes + size_of_val(&*self.parameter_types)
     }
 
     fn digest(&self, columns: &[OutputColumn]) -> u64 {

@@ -8,6 +8,6 @@ wrong answer · unusual use · P21
 
 **Cause.** crates/postgres/src/session/instants.rs:36 writes the offsets into the statement's text for good, and knows of no change of path.
 
-**Fix.** It is open. This has been proposed: Keep the first text and the path beside it, and begin anew from that text when the path differs.
+**Fix.** A statement keeps its first text and a digest of its search path. When it runs under another path, it begins anew from that text, in the present zone. A statement that has run in another zone takes the memory of both texts.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case.

@@ -2,6 +2,7 @@
 //!
 //! A statement is only a text, and is read anew for each run. So before its first run in another zone, each
 //! such constant is given the offset that it had. Its parameters, casts and functions follow the new zone.
+//! Under another search path PostgreSQL reads the whole statement again, and so its constants too.
 
 use std::ops::Range;
 
@@ -28,13 +29,20 @@ struct Constant {
 impl Session {
     /// Must come before each run of a prepared statement.
     pub async fn keep_instants(&mut self, link: &mut Link, name: &Option<String>) -> Result<()> {
-        let statement = self.statements.get(name)?;
-        let Some(zone) = statement.zone.filter(|&it| it != self.settings.zone()) else {
+        let (statement, path) = (self.statements.get(name)?, self.settings.path_digest());
+        let former_zone = statement.zone.filter(|&it| it != self.settings.zone());
+        if statement.path == path && former_zone.is_none() {
             return Ok(());
-        };
+        }
         let mut statement = statement.clone();
-        statement.sql = Box::pin(self.with_offsets(link, &statement, zone)).await?.into();
-        statement.zone = None;
+        if let Some(zone) = former_zone.filter(|_| statement.path == path) {
+            let anchored = Box::pin(self.with_offsets(link, &statement, zone)).await?.into();
+            statement.first_sql = Some(std::mem::replace(&mut statement.sql, anchored));
+            statement.zone = None;
+        } else {
+            statement.sql = statement.first_sql.take().unwrap_or(statement.sql);
+            (statement.zone, statement.path) = (Some(self.settings.zone()), path);
+        }
         self.statements.replace(name.clone(), statement);
         Ok(())
     }

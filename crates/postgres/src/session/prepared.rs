@@ -121,7 +121,7 @@ impl Session {
         let typed = bind(&typed, &Vec::from_iter((1..).zip(&inferred).map(convert)))?;
         let count = parameter_count(body)?.max(types.len());
         self.statements
-            .add(Some(name), Statement::new(typed, vec![UNTYPED; count], self.settings.zone()))?;
+            .add(Some(name), Statement::new(typed, vec![UNTYPED; count], &self.settings))?;
         Ok(Rows::none("PREPARE"))
     }
 
