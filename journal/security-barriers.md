@@ -17,7 +17,7 @@
 | --- | --- |
 | Bring the view's rows to the gateway whenever the reader has an expression that may fail | It is the simplest to prove, but `sum(kwh * 0.25)` may overflow, and so would move every row. |
 | Try the quick plan, and the fenced one after an error | The time then tells whether another's row has failed, which is an oracle for each value. |
-| Reuse the planner's `may_fail` | It knows divisions and roots, which fail by accident. A reader can make a sum or a cast overflow on purpose. So the list is of what is safe. |
+| Reuse the planner's `may_fail` | It knows divisions and roots, which fail by accident. A reader can make a sum or a cast overflow on purpose. So the list is of what is safe. The same [proved true](bugs/reads/barrier-with-a-failing-call-answers-guesses.md) of the view's own calls. |
 | A mark in the view's text | An old gateway would serve the view with no barrier. A field makes the step wait for version 12. |
 | Partial answers with a blank `missing` | A partial answer promises to say what it lacks. |
 

@@ -28,7 +28,8 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, SubqueryAlias, utils::merge_schema,
+        BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, SubqueryAlias,
+        utils::merge_schema,
     },
     sql::sqlparser::ast,
 };
@@ -39,6 +40,7 @@ use crate::{
     listed::Listed,
     scalar,
     syntax::{name_of, parts_of},
+    types::digits,
     typing::renamed,
     walk::WalkMut,
 };
@@ -48,8 +50,17 @@ pub const CURRENT_USER: &str = "current_user";
 pub(crate) const OPTION: &str = "security_barrier";
 /// No query can write this alias.
 const MARK: &str = "\0barrier";
+/// Nor this one, which stands beneath it if the view may fail on a row that it leaves out.
+const FALLIBLE: &str = "\0fallible";
 /// This function changes no value, and typing leaves no other call of it.
 const OPAQUE: &str = "relabel";
+
+/// The calls that no stored value makes fail. Those of texts and times have constants as their other arguments.
+const OF_ANY_VALUES: &str = "count min max bool_and bool_or arg_min arg_max row_number rank dense_rank lag lead \
+    first_value last_value greatest least overlaps starts_with ends_with ||";
+const OF_ANY_TEXT: &str =
+    "lower upper btrim ltrim rtrim left right substr split_part md5 regexp_like";
+const OF_ANY_TIME: &str = "+ - date_trunc date_bin timezone instant_in_zone";
 
 pub(crate) fn marked(view: LogicalPlan) -> Result<LogicalPlan> {
     SubqueryAlias::try_new(view.into(), TableReference::bare(MARK)).map(LogicalPlan::SubqueryAlias)
@@ -59,21 +70,30 @@ pub(crate) fn is_barrier(step: &LogicalPlan) -> bool {
     matches!(step, LogicalPlan::SubqueryAlias(named) if named.alias.table() == MARK)
 }
 
+/// Whether all rows beneath a step must be read, however few the reader wants. A scan that ended early would tell
+/// where a failing row lies among the reader's own.
+pub(crate) fn is_read_whole(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::SubqueryAlias(named) if named.alias.table() == FALLIBLE)
+}
+
 /// Whether no row can make an expression fail. Even a sum or a cast may overflow by a constant of the reader's choice.
 pub(crate) fn is_leakproof(expr: &Expr) -> bool {
+    // The state of an aggregate is finished only after the groups that do not count have been dropped.
+    let is_safe = |node: &Expr| never_fails(node) || matches!(node, Expr::AggregateFunction(_));
+    expr.exists(|node| Ok(!is_safe(node))).is_ok_and(|may_fail| !may_fail)
+}
+
+fn never_fails(node: &Expr) -> bool {
     use Operator::{And, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
-    let is_safe = |node: &Expr| match node {
+    match node {
         Expr::BinaryExpr(BinaryExpr { op, .. }) => {
             [And, Or, Eq, NotEq, Lt, LtEq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom].contains(op)
         }
         Expr::ScalarFunction(_) => Listed::of(node).is_some(),
-        // Its state is finished only after the groups that do not count have been dropped.
-        Expr::AggregateFunction(_) => true,
         Expr::Alias(_) | Expr::Column(_) | Expr::Literal(..) | Expr::Case(_) => true,
         Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::InList(_) => true,
         _ => false,
-    };
-    expr.exists(|node| Ok(!is_safe(node))).is_ok_and(|may_fail| !may_fail)
+    }
 }
 
 /// Tells the expressions over a plan's columns that are still leakproof with those columns' own in their places.
@@ -111,13 +131,15 @@ pub(crate) fn with_opaque_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
         return Ok(plan);
     }
     let hide = |view: LogicalPlan| {
-        let schema = view.schema().clone();
+        let names = view.schema().clone();
+        let view = SubqueryAlias::try_new(view.into(), TableReference::bare(FALLIBLE))?;
+        let schema = view.schema.clone();
         let opaque = |column: Expr| {
             let same_type = ScalarValue::try_from(column.get_type(&schema)?)?;
             Ok(scalar::call(OPAQUE, vec![column, Expr::Literal(same_type, None)]))
         };
         let columns = columns_of(&schema).into_iter().map(opaque).collect::<Result<_>>()?;
-        renamed(columns, view.into(), &schema).map(Transformed::yes)
+        renamed(columns, LogicalPlan::SubqueryAlias(view).into(), &names).map(Transformed::yes)
     };
     let step = |it| if is_exposed(&it) { it.map_children(hide) } else { Ok(Transformed::no(it)) };
     plan.transform_up_with_subqueries(step).data()
@@ -132,12 +154,15 @@ pub fn reads_opaque_column(condition: &Expr) -> bool {
 fn may_fail_on_others(view: &LogicalPlan) -> bool {
     let may_fail = |step: &LogicalPlan| {
         let schema = merge_schema(&step.inputs());
-        let has_failure = |expr: &Expr| expr.exists(|node| Ok(can_fail(node, &schema)));
+        let has_failure = |expr: &Expr| expr.exists(|node| Ok(!takes_every_value(node, &schema)));
         step.expressions().iter().any(|expr| has_failure(expr).unwrap_or(true))
     };
     let stop_if = |is_found| Ok(if is_found { Stop } else { Continue });
     let walk = view.apply(|step| match step {
-        LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
+        LogicalPlan::Filter(_)
+        | LogicalPlan::Join(_)
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::Distinct(Distinct::On(_)) => {
             let is_found = step.apply_with_subqueries(|it| stop_if(may_fail(it)))? == Stop;
             Ok(if is_found { Stop } else { Jump })
         }
@@ -146,33 +171,48 @@ fn may_fail_on_others(view: &LogicalPlan) -> bool {
     !matches!(walk, Ok(Continue | Jump))
 }
 
-/// Whether a stored value can make an operation of a view's own fail. Unlike a reader, its author chooses no constant
-/// to that end, so texts, tests, arithmetic on times and wider types are taken to be safe.
-fn can_fail(node: &Expr, schema: &DFSchema) -> bool {
-    let call = match node {
-        Expr::BinaryExpr(BinaryExpr { op, .. }) => return op.is_numerical_operators(),
-        Expr::ScalarSubquery(it) => return it.subquery.max_rows().is_none_or(|rows| rows > 1),
-        Expr::ScalarFunction(call) => call,
+/// Whether an operation of a view's own is known to take every stored value. Unlike a reader, its author chooses no
+/// constant to make it fail, so a few common calls of one column are safe too.
+fn takes_every_value(node: &Expr, schema: &DFSchema) -> bool {
+    let (name, arguments) = match node {
+        _ if never_fails(node) => return true,
+        Expr::ScalarFunction(call) => (call.name(), &call.args[..]),
+        Expr::AggregateFunction(call) => (call.func.name(), &call.params.args[..]),
+        Expr::WindowFunction(call) => (call.fun.name(), &call.params.args[..]),
+        Expr::Cast(cast) => ("cast", std::slice::from_ref(&*cast.expr)),
+        Expr::Like(like) => return like.pattern.as_literal().is_some(),
+        Expr::ScalarSubquery(it) => return it.subquery.max_rows().is_some_and(|rows| rows <= 1),
+        // The steps of a subquery are judged by themselves.
+        Expr::Exists(_) | Expr::InSubquery(_) | Expr::OuterReferenceColumn(..) => return true,
         _ => return false,
     };
-    let variables = call.args.iter().filter(|it| it.as_literal().is_none());
-    let given: Result<Vec<_>> = variables.map(|it| it.get_type(schema)).collect();
-    let (Ok(given), Ok(result)) = (given, node.get_type(schema)) else { return true };
-    let fits = |from: &DataType| match (from.primitive_width(), &result) {
-        // A byte has fewer than two and a half digits.
-        (Some(bytes), &DataType::Decimal128(digits, places)) => {
-            from.is_integer() && 5 * bytes as i32 <= 2 * (i32::from(digits) - i32::from(places))
-        }
-        (Some(bytes), to) => {
-            (from.is_integer() || to.is_floating()) && Some(bytes) < to.primitive_width()
+    let is_among = |names: &str| names.split_whitespace().any(|it| it == name);
+    let mut variables = arguments.iter().enumerate().filter(|(_, it)| it.as_literal().is_none());
+    let only = variables.next().filter(|_| variables.next().is_none());
+    let given = only.and_then(|(at, it)| Some((at, it.get_type(schema).ok()?)));
+    match (given, node.get_type(schema)) {
+        _ if is_among(OF_ANY_VALUES) => true,
+        (Some((_, from)), Ok(to)) if name == "cast" => fits(&from, &to),
+        (Some((0, DataType::Utf8)), _) => is_among(OF_ANY_TEXT),
+        (Some((_, DataType::Timestamp(..) | DataType::Date32)), _) => is_among(OF_ANY_TIME),
+        (Some((_, terms)), _) => {
+            matches!(name, "sum" | "avg") && digits(&terms).is_some_and(|it| it.0 + it.1 <= 19)
         }
         (None, _) => false,
-    };
-    match result {
-        DataType::Utf8 => false,
-        _ if result.is_temporal() => given.contains(&DataType::Utf8),
-        _ if call.name() == "cast" => !given.iter().all(fits),
-        _ => result != DataType::Boolean,
+    }
+}
+
+/// Whether a cast takes every value.
+fn fits(from: &DataType, to: &DataType) -> bool {
+    use DataType::{Date32, Float64, Int32, Int64, Timestamp, Utf8};
+    match (from, to, digits(from).zip(digits(to))) {
+        _ if from == to => true,
+        (Int32, Int64, _) | (Date32, Timestamp(..), _) | (Timestamp(..), Date32, _) => true,
+        (_, Float64 | Utf8, _) => from.is_numeric(),
+        (_, _, Some((from_digits, to_digits))) => {
+            !to.is_integer() && from_digits.0 <= to_digits.0 && from_digits.1 <= to_digits.1
+        }
+        _ => false,
     }
 }
 

@@ -32,7 +32,7 @@ pub(crate) use self::expressions::{inline, position};
 use self::groups::Groups;
 use crate::{
     Fragment, Measure, RankFunction, Shape, Top,
-    barrier::is_barrier,
+    barrier::{is_barrier, is_read_whole},
     error::{carry, unsupported},
     expand::call_of,
     lookup::{SideRole, stages::Unstaged},
@@ -88,6 +88,8 @@ pub(crate) struct Rows {
     /// Each column of the step, in terms of the table's and of the windows' results.
     pub(crate) columns: Vec<Expr>,
     pub(crate) order: Vec<SortExpr>,
+    /// See [`is_read_whole`].
+    are_read_whole: bool,
 }
 
 impl Rows {
@@ -137,6 +139,7 @@ impl Cutter {
                 windows: Windows::default(),
                 columns,
                 order: Vec::new(),
+                are_read_whole: false,
             }));
         }
         let [input] = step.inputs()[..] else {
@@ -210,6 +213,7 @@ impl Cutter {
     }
 
     fn over_rows(&mut self, step: &LogicalPlan, schema: &DFSchema, mut rows: Rows) -> Result<Part> {
+        rows.are_read_whole |= is_read_whole(step);
         rows.windows.note_lookups(&step.expressions());
         let mut on_rows = |expr: &Expr| self.on_rows(expr, schema, &rows);
         match step {

@@ -97,6 +97,10 @@ impl Cutter {
             return self.over_stream(step, rows, None);
         };
         let needed = skip.saturating_add(fetch);
+        if rows.are_read_whole && rows.order.is_empty() {
+            // Only rows without an order end a scan once there are enough.
+            rows.order.push(lit(true).sort(true, false));
+        }
         if skip == 0 && fetch >= NO_LIMIT {
             return Ok(Part::Results(self.streamed(rows, step.schema(), None, None)?, None));
         } else if needed > MOST_GATHERED_ROWS || !rows.windows.is_empty() {
