@@ -6,6 +6,8 @@
 
 **Cause.** [Such a product fails](../promises/product-of-stored-sums-loses-digits.md) whenever it has a digit beyond its places, even if it is only compared or rounded.
 
-**Fix.** It is open. That fix stays, since a product that is silently 0 is worse than an error. Two ways were judged by reading. A plain `NUMERIC` product under `round` and in checks has only 18 whole digits, and so would refuse large sums that pass today. Comparing and rounding in 256 bits is right, but needs new functions in fragments, which wait for a version.
+**Fix.** Where the product is directly rounded, or compared with a number of fewer places, it is rounded to odd: cut, and given an odd last digit. It then lies on the same side as the true product of every number with two places fewer, so the result is exact. Products that did not fail keep their values and types, and so stored views keep their meaning. The call's last argument asks for this, so fragments need no new function.
 
-**Test.** The case, which is expected to fail.
+A plain `NUMERIC` product has only 18 whole digits, and would have refused large sums that pass. A product that is shown or summed, as in `sum(a * b)`, still fails where it would lose a digit, and says to cast a factor.
+
+**Test.** The case, and `writes.slt`.

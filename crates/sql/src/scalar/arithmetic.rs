@@ -60,12 +60,19 @@ pub(super) const PRODUCT_AS: &[Builtin] = &[Builtin {
     kernel: exact_products,
 }];
 
+/// A product that needs more places fails if the last argument is NULL, and is otherwise rounded to odd. It then lies
+/// on the same side as the true product of every number with fewer places, so comparisons and roundings are exact.
 fn exact_products(call: &Call) -> Evaluated {
+    let rounds_to_odd = call.operands[2].null_count() == 0;
     let [left, right, scale] =
         [0, 1, 2].map(|at| types::digits(call.operand_type(at)).map_or(0, |it| it.1));
     let limit = power_of_ten(MOST_DIGITS.into()).unwrap_or_default().unsigned_abs();
     call.zip::<Decimal128Type, Decimal128Type, Decimal128Type>(|a, b| {
-        let product = decimal::exact_product(a, b, left + right - scale);
+        let product = match decimal::cut_product(a, b, left + right - scale) {
+            Some((exact, true)) => Some(exact),
+            Some((cut, false)) if rounds_to_odd => cut.checked_abs().map(|it| (it | 1) * a.signum() * b.signum()),
+            _ => None,
+        };
         product.filter(|it| it.unsigned_abs() < limit).ok_or_else(|| {
             let own = type_name(&call.result);
             overflow(format!("{own}, the type of this product of stored sums; for more places, cast a factor to NUMERIC"))

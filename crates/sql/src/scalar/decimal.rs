@@ -36,14 +36,14 @@ pub(super) fn product(left: i128, right: i128, dropped_digits: i32) -> Option<i1
     }
 }
 
-/// The same, if the dropped digits are all zeros.
-pub(super) fn exact_product(left: i128, right: i128, dropped_digits: i32) -> Option<i128> {
+/// The same but cut towards zero, and whether the dropped digits are all zeros.
+pub(super) fn cut_product(left: i128, right: i128, dropped_digits: i32) -> Option<(i128, bool)> {
     if let Some((product, unit)) = left.checked_mul(right).zip(power_of_ten(dropped_digits)) {
-        return (product % unit == 0).then(|| product / unit);
+        return Some((product / unit, product % unit == 0));
     }
     let (product, unit) = (wide(left, 0)?.checked_mul(wide(right, 0)?)?, wide(1, dropped_digits)?);
     let quotient = product.checked_div(unit)?;
-    quotient.to_i128().filter(|_| quotient.wrapping_mul(unit) == product)
+    Some((quotient.to_i128()?, quotient.wrapping_mul(unit) == product))
 }
 
 /// `dividend` × 10^`shift` ÷ `divisor`, rounded. The divisor is not zero.

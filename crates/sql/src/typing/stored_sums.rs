@@ -3,7 +3,7 @@
 //! `CREATE TABLE AS` stores a sum as a plain `NUMERIC`, so that later rows may have more places. By their types, two of
 //! those multiply to 20 places and only 18 whole digits. But the catalog notes the places that the sum had, and this
 //! pass, which comes before typing, gives such a product the places that the two need. Where later rows need more,
-//! the product fails.
+//! the product fails, unless it is only compared or rounded.
 
 use arrow::datatypes::DataType;
 use datafusion::{
@@ -12,10 +12,11 @@ use datafusion::{
         tree_node::{Transformed, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{Expr, LogicalPlan, lit},
+    logical_expr::{Between, BinaryExpr, Expr, LogicalPlan, lit},
 };
 
 use super::{
+    compare::compares,
     expr::quoted_decimal,
     origins::{FIRST_HANDED_ON, Origin, alternatives, call_in, origins, rewritten},
 };
@@ -65,21 +66,48 @@ pub(super) fn with_wide_products(plan: LogicalPlan) -> Result<LogicalPlan> {
     rewritten(plan, widened)
 }
 
-fn widened(value: Expr, inputs: &[&LogicalPlan]) -> Transformed<Expr> {
-    if let Some(("*", [left, right])) = call_in(&value)
-        && let Some((one, other)) = of_value(left, inputs).zip(of_value(right, inputs))
-        && one.has_sum
-        && other.has_sum
-        && one.count + other.count < ROUNDED_SCALE
-    {
-        let scale = FEWEST_PLACES.max(one.count + other.count) as i8;
-        let result = lit(ScalarValue::Decimal128(None, MOST_DIGITS, scale));
-        return Transformed::yes(scalar::call(
-            "product_as",
-            vec![left.clone(), right.clone(), result],
-        ));
+fn widened(mut value: Expr, inputs: &[&LogicalPlan]) -> Transformed<Expr> {
+    if let Some(product) = wide_product(&value, inputs, None) {
+        return Transformed::yes(product);
     }
-    Transformed::no(value)
+    // A stored sum may have more places by now than were noted.
+    let places = |it: &Expr| of_value(it, inputs).filter(|it| !it.has_sum).map(|it| it.count);
+    let uses: Vec<(Option<i32>, &mut Expr)> = match &mut value {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if compares(*op) => {
+            let (of_left, of_right) = (places(left), places(right));
+            vec![(of_right, left), (of_left, right)]
+        }
+        Expr::Between(Between { expr, low, high, .. }) => {
+            vec![(places(low).zip(places(high)).map(|(low, high)| low.max(high)), expr)]
+        }
+        Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
+            ("round" | "trunc" | "floor" | "ceil", [number]) => vec![(Some(0), number)],
+            ("round" | "trunc", [number, Expr::Literal(ScalarValue::Int64(Some(count)), _)]) => {
+                vec![(i32::try_from(*count).ok(), number)]
+            }
+            _ => Vec::new(),
+        },
+        _ => Vec::new(),
+    };
+    let mut is_changed = false;
+    for (used_places, operand) in uses.into_iter().filter(|it| it.0.is_some()) {
+        if let Some(product) = wide_product(operand, inputs, used_places) {
+            (*operand, is_changed) = (product, true);
+        }
+    }
+    Transformed::new_transformed(value, is_changed)
+}
+
+/// If the value is a product of stored sums, its call. `used_places` is those to which it is rounded, or of what it is
+/// compared with.
+fn wide_product(value: &Expr, inputs: &[&LogicalPlan], used_places: Option<i32>) -> Option<Expr> {
+    let Some(("*", [left, right])) = call_in(value) else { return None };
+    let (one, other) = of_value(left, inputs).zip(of_value(right, inputs))?;
+    (one.has_sum && other.has_sum && one.count + other.count < ROUNDED_SCALE).then_some(())?;
+    let scale = FEWEST_PLACES.max(one.count + other.count);
+    let rounds_to_odd = used_places.filter(|&it| it <= scale - 2).map(|_| 1);
+    let result = lit(ScalarValue::Decimal128(rounds_to_odd, MOST_DIGITS, scale as i8));
+    Some(scalar::call("product_as", vec![left.clone(), right.clone(), result]))
 }
 
 fn of_column(step: &LogicalPlan, at: usize) -> Option<Places> {
