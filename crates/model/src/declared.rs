@@ -57,6 +57,13 @@ pub struct ColumnRules {
     /// If it is a plain `NUMERIC` that `CREATE TABLE AS` has made for a sum, the places which that sum had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub places_of_sum: Option<u8>,
+    /// Whether it was declared a `REAL` under version 13 or later, and so is compared as one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_real: bool,
+    /// Whether `CREATE TABLE AS` has made it of a wall-clock time. That is stored as the instant at which a clock in
+    /// UTC shows the same.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_wall_clock: bool,
 }
 
 /// A `DEFAULT`.
@@ -104,6 +111,9 @@ pub enum OnCommit {
 }
 
 impl Declared {
+    /// A check that depends on the zone of its session is kept as `in_time_zone('Europe/Zurich', condition)`.
+    pub const IN_TIME_ZONE: &str = "in_time_zone";
+
     /// About how long its texts are.
     pub fn bytes(&self) -> usize {
         let defaults = self.columns.values().flat_map(|rules| &rules.default);
@@ -217,6 +227,8 @@ impl TableSpec {
             place: None,
             is_double: false,
             places_of_sum: None,
+            is_real: false,
+            is_wall_clock: false,
         };
         self.declared.columns.get(&at).unwrap_or(NONE)
     }
@@ -250,6 +262,12 @@ impl TableSpec {
 
     /// The first version that understands it.
     pub fn since(&self) -> Version {
+        let Declared { columns, checks, .. } = &*self.declared;
+        if columns.values().any(|rules| rules.is_real || rules.is_wall_clock)
+            || checks.values().any(|it| it.contains(&format!("{}(", Declared::IN_TIME_ZONE)))
+        {
+            return Version::V13;
+        }
         if positional_bytes(self).is_some() { Version::V11 } else { Version::V12 }
     }
 
@@ -262,6 +280,8 @@ impl TableSpec {
     pub fn type_name(&self, at: usize) -> String {
         if self.rules(at).is_time {
             "TIME".into()
+        } else if self.rules(at).is_wall_clock {
+            "TIMESTAMP WITHOUT TIME ZONE".into()
         } else {
             self.columns[at].column_type.to_string()
         }

@@ -41,6 +41,10 @@ struct PackedRules {
     place: Option<usize>,
     #[serde(default, with = "crate::since_v12")]
     places_of_sum: Option<u8>,
+    #[serde(default, with = "crate::since_v12")]
+    is_real: bool,
+    #[serde(default, with = "crate::since_v12")]
+    is_wall_clock: bool,
 }
 
 impl From<&ColumnRules> for PackedRules {
@@ -53,16 +57,46 @@ impl From<&ColumnRules> for PackedRules {
             place,
             is_double,
             places_of_sum,
+            is_real,
+            is_wall_clock,
         } = rules.clone();
         let kind = u8::from(is_time) | u8::from(is_double) << 1;
-        Self { default, is_required, kind, is_dropped, place, places_of_sum }
+        Self {
+            default,
+            is_required,
+            kind,
+            is_dropped,
+            place,
+            places_of_sum,
+            is_real,
+            is_wall_clock,
+        }
     }
 }
 
 impl From<PackedRules> for ColumnRules {
     fn from(packed: PackedRules) -> Self {
-        let PackedRules { default, is_required, kind, is_dropped, place, places_of_sum } = packed;
+        let PackedRules {
+            default,
+            is_required,
+            kind,
+            is_dropped,
+            place,
+            places_of_sum,
+            is_real,
+            is_wall_clock,
+        } = packed;
         let (is_time, is_double) = (kind & 1 != 0, kind & 2 != 0);
-        Self { default, is_required, is_time, is_dropped, place, is_double, places_of_sum }
+        Self {
+            default,
+            is_required,
+            is_time,
+            is_dropped,
+            place,
+            is_double,
+            places_of_sum,
+            is_real,
+            is_wall_clock,
+        }
     }
 }

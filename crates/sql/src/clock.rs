@@ -95,6 +95,11 @@ impl Clock {
         Self { version, ..self }
     }
 
+    /// The same in a session with another zone.
+    pub(crate) fn in_zone(self, zone: SessionZone) -> Self {
+        Self { zone, zone_of_constants: zone, ..self }
+    }
+
     /// The clock by which the query of a view is read. A materialized view is the same in every session.
     pub(crate) fn within_view(self, is_materialized: bool) -> Self {
         let zone = if is_materialized { SessionZone::UTC } else { self.zone };

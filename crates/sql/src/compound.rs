@@ -13,7 +13,7 @@ use tallyfold_model::{Catalog, ColumnDefault, ColumnType, Right, Version, time::
 use crate::{
     Clock, Planner, Statement,
     ddl::{name_to_create, relation_name},
-    declare::rules::default_sql,
+    declare::rules::{default_sql, restated},
     error::{bad_sql, carry, unsupported},
     full_name,
     names::Names,
@@ -26,6 +26,8 @@ use crate::{
 
 /// The type that is written for a stored sum, with its places after it in brackets. The column is a plain `NUMERIC`.
 pub(crate) const STORED_SUM: &str = "\"stored sum\"";
+/// The type that is written for a column of wall-clock times, since a `TIMESTAMP` column holds instants.
+pub(crate) const STORED_WALL_CLOCK: &str = "\"wall-clock time\"";
 
 /// `CREATE TABLE … AS query` and `CREATE TABLE … (LIKE table)`, which take their columns from elsewhere.
 pub(crate) fn create_table(
@@ -58,7 +60,7 @@ pub(crate) fn create_table(
             )
         }
         (None, Some(CreateTableLikeKind::Parenthesized(like))) if create.columns.is_empty() => {
-            (declarations_like(like, catalog)?, None)
+            (declarations_like(like, catalog, clock)?, None)
         }
         _ => {
             return Err(bad_sql(
@@ -78,7 +80,11 @@ pub(crate) fn create_table(
 }
 
 /// The columns of another table, and after `INCLUDING ALL` its checks and its key.
-fn declarations_like(mut like: ast::CreateTableLike, catalog: &Catalog) -> Result<Vec<String>> {
+fn declarations_like(
+    mut like: ast::CreateTableLike,
+    catalog: &Catalog,
+    clock: Clock,
+) -> Result<Vec<String>> {
     let has_all = like.name.0.pop_if(|last| last.to_string() == syntax::INCLUDING_ALL).is_some();
     let has_defaults = like.defaults == Some(ast::CreateTableLikeDefaults::Including);
     let pattern = &catalog.table(&relation_name(&like.name, catalog)?).map_err(carry)?.spec;
@@ -97,13 +103,16 @@ fn declarations_like(mut like: ast::CreateTableLike, catalog: &Catalog) -> Resul
     let columns = pattern.shown().into_iter().map(|(at, column)| {
         let constraint = if pattern.takes_null(at) { "" } else { " NOT NULL" };
         let default = if has_defaults { default_sql(pattern, at) } else { "NULL".into() };
-        let is_real = column.column_type == ColumnType::Double && !pattern.rules(at).is_double;
-        let of_type = if is_real { "REAL".into() } else { pattern.type_name(at) };
+        let of_type = match column.column_type {
+            ColumnType::Double if !pattern.rules(at).is_double => "REAL".into(),
+            _ if pattern.rules(at).is_wall_clock => STORED_WALL_CLOCK.into(),
+            _ => pattern.type_name(at),
+        };
         format!("{} {of_type}{constraint} DEFAULT {default}", name(at))
     });
-    let checks = pattern.declared.checks.iter();
-    let checks =
-        checks.map(|(name, check)| format!("CONSTRAINT {} CHECK ({check})", quoted_name(name)));
+    let checks = pattern.declared.checks.iter().map(|(name, check)| {
+        format!("CONSTRAINT {} CHECK ({})", quoted_name(name), restated(check, pattern, clock))
+    });
     let key = pattern.primary_key.iter().map(|key| {
         format!(
             "PRIMARY KEY ({})",
@@ -122,16 +131,20 @@ fn own_types(
 ) -> Result<Vec<Option<String>>> {
     let plan = Names::new(catalog, None, Some(clock)).plan(query)?;
     let types = typing::typed_with_kinds(plan.clone(), Some(clock))?.1;
-    if let Some(at) =
-        types.iter().position(is_wall_clock).filter(|_| clock.zone != SessionZone::UTC)
+    // Version 12 cannot note a column's kind. In UTC it stores the time as an instant, which reads the same there.
+    let keeps_kinds = clock.version >= Version::V13;
+    if let Some(at) = types.iter().position(is_wall_clock)
+        && !keeps_kinds
+        && clock.zone != SessionZone::UTC
     {
         return Err(unsupported(format!(
-            "column {} of the query is a wall-clock time, and a table holds instants; cast it to TIMESTAMPTZ or to DATE",
+            "column {} of the query is a wall-clock time; cast it to TIMESTAMPTZ or to DATE, or run `tallyfold cluster finalize`",
             at + 1
         )));
     }
     let written = |(at, own): (usize, &DataType)| match *own {
         DataType::Null => Some("TEXT".into()),
+        _ if is_wall_clock(own) && keeps_kinds => Some(STORED_WALL_CLOCK.into()),
         _ if is_numeric(own) => Some("NUMERIC".into()),
         DataType::Float64 if typing::is_real(&plan, at) => Some("REAL".into()),
         // The digits of a computed decimal fit this query's values, and would round those of later rows.

@@ -41,7 +41,11 @@ const MOST_NODES: usize = 8192;
 /// How a fill's text names the column at a position.
 pub(crate) fn reference(table: &TableSpec, at: usize) -> Result<ast::Expr> {
     let name = format!("\"#{at}\"");
-    syntax::parse_expr(&if table.rules(at).is_time { format!("({name}::time)") } else { name })
+    syntax::parse_expr(&match table.rules(at) {
+        rules if rules.is_time => format!("({name}::time)"),
+        rules if rules.is_wall_clock => format!("({name} AT TIME ZONE 'UTC')"),
+        _ => name,
+    })
 }
 
 /// The fill that gives a column this value, which names others by [`reference`].

@@ -1,5 +1,5 @@
 //! A table as a query sees it, where that differs from how it is stored: without its dropped columns, in
-//! its declared order, and with a `TIME` for the text that holds one.
+//! its declared order, with a `TIME` for the text that holds one, and with wall-clock times told from instants.
 
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ use crate::{
     scalar,
     text::tokens,
     types,
+    typing::relabel,
 };
 
 /// In this schema, each table goes by its name in the catalog and has all its columns, in their stored order.
@@ -71,12 +72,20 @@ pub fn stored_rows(table: &str) -> String {
 
 /// The type that queries see in a column.
 pub(crate) fn type_in_queries(table: &TableSpec, at: usize) -> DataType {
-    if table.rules(at).is_time { types::TIME } else { table.columns[at].column_type.arrow() }
+    match table.rules(at) {
+        rules if rules.is_time => types::TIME,
+        rules if rules.is_wall_clock => types::wall_clock(),
+        _ => table.columns[at].column_type.arrow(),
+    }
 }
 
 /// Whether a query sees exactly the stored columns.
 pub(crate) fn is_as_stored(table: &TableSpec) -> bool {
-    table.declared.columns.values().all(|rules| !rules.is_dropped && !rules.is_time)
+    table
+        .declared
+        .columns
+        .values()
+        .all(|rules| !rules.is_dropped && !rules.is_time && !rules.is_wall_clock)
 }
 
 /// The stored rows as a query sees them. It sees the dropped columns too if it has asked for all.
@@ -89,6 +98,9 @@ pub(crate) fn projected(
         if shows_all { table.columns.iter().enumerate().collect() } else { table.shown() };
     let values = columns.into_iter().map(|(at, column)| match type_in_queries(table, at) {
         seen if seen == column.column_type.arrow() => Ok(ident(&column.name)),
+        seen if types::is_wall_clock(&seen) => {
+            Ok(relabel(ident(&column.name), &seen)?.alias(&column.name))
+        }
         seen => Ok(scalar::cast(ident(&column.name), &seen)?.alias(&column.name)),
     });
     unnamed_scan(STORED, &table.name, rows)?.project(values.collect::<Result<Vec<_>>>()?)?.build()

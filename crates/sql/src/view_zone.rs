@@ -50,7 +50,7 @@ pub(crate) fn check_zone_is_known(
 }
 
 /// Whether a text has the same plan by a session's clock as within a view.
-fn means_the_same(
+pub(crate) fn means_the_same(
     select: &str,
     catalog: &Catalog,
     clock: Clock,

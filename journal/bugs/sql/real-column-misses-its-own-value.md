@@ -6,12 +6,18 @@
 
 **Cause.** The column is a double and keeps all that it is given, while a cast and a parameter are rounded.
 
-**Fix.** It is open. A pass before typing was tried, which rounded a `REAL` column wherever it was compared with a `REAL` constant. It was undone, since [a check](../../checks/fifth-check-of-typing-and-the-store.md) found three faults in it.
+**Fix.** Where a `REAL` column is compared with a value that was cast to `REAL`, a pass before typing rounds all the operands. It does so only for columns that were declared under version 13, which the catalog notes, so no view or check of an earlier release changes its meaning. `ALTER COLUMN … TYPE REAL` gives an older column the note, and rewrites no row. Such a comparison skips no batch by its zone map.
 
-- It was partial (`real-is-rounded-in-some-comparisons-only`). For a row with 0.1, `x = 0.1::real` was true, but false as a key of `ROLLUP` and for an outer column inside `EXISTS`. So were `CASE x WHEN 0.1::real`, `nullif(x, 0.1::real) IS NULL`, `0.1::real IN (x, …)`, `x IN (SELECT 0.1::real)`, a join with `VALUES (0.1::real)`, `(SELECT min(x) FROM t) = 0.1::real` and `x = x::real`. The pass knew only four kinds of node, and skipped subqueries, outer columns and grouping sets.
-- It [missed the plain numbers in a list](real-in-a-list-misses-a-plain-number.md), which release 0.6 finds.
-- It changed the meaning of stored views and checks, so that [a view's history lost rows](../upgrades/earlier-workers-fold-a-view-their-own-way.md).
+A first pass of this kind was undone, since [a check](../../checks/fifth-check-of-typing-and-the-store.md) found three faults in it.
 
-A whole fix would round the values of a new `REAL` column when they are saved, which changes no stored text.
+| fault | now |
+| --- | --- |
+| It knew only four kinds of node. | It covers every comparison, `CASE`, `nullif`, lists, arrays, subqueries, outer columns, grouping sets, `USING`, the set operations, and a transaction's own rows. |
+| It [missed the plain numbers in a list](real-in-a-list-misses-a-plain-number.md), and failed on 1e-60. | All items are rounded, by a function that leaves alone what no `REAL` holds. |
+| It changed stored views, so that [a history lost rows](../upgrades/earlier-workers-fold-a-view-their-own-way.md). | It passes over their columns. |
 
-**Test.** The case, which is expected to fail.
+To round the values when they are saved was judged by reading, and left. A stored 0.1 would be shown as 0.10000000149011612, and be missed by `= '0.1'` and by every driver that is told that the parameter is a double.
+
+The column still keeps all its digits, so 0.1 and a `float4` parameter of 0.1 make two groups.
+
+**Test.** The case, and `sql/real-column-is-rounded-in-every-comparison`.

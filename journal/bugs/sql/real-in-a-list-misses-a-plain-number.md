@@ -6,6 +6,6 @@
 
 **Cause.** The first fix of [a column that misses its own value](real-column-misses-its-own-value.md) rounded the column if one constant was a `REAL`, and left the other constants doubles.
 
-**Fix.** That fix is undone, so its bug is open again.
+**Fix.** That fix was undone. The one in its place rounds all the items of such a list.
 
 **Test.** The case.

@@ -8,6 +8,8 @@ wrong answer · plain use · P21, D56
 
 **Cause.** crates/sql/src/compound.rs:126 refuses a wall-clock column only outside UTC, and the table keeps no note of the column's kind.
 
-**Fix.** It is open. This has been proposed: Note on the column that it was made of a wall-clock time, and type it so when it is read, or refuse `AT TIME ZONE` and other zones' sessions for it. Refusing the `CREATE` in UTC too is simpler, but breaks models that work today.
+**Fix.** The catalog notes the column's kind, and typing gives it that kind wherever the rows are read: in queries, `RETURNING`, `ON CONFLICT` and fills. `INSERT`, `UPDATE` and `COPY` convert to it, `LIKE` copies it, and `ALTER COLUMN … TYPE TIMESTAMPTZ` converts by the session's zone. So such a `CREATE` is no longer refused outside UTC. To refuse it in UTC too was simpler, but would have broken every model that groups by local days.
 
-**Test.** The case, which is expected to fail.
+The note waits for version 13, and older tables keep their instants. Answers give such a column without a `Z`. `load --zone` refuses it, since it would shift its times. An `INSERT` of constants into it is planned, and so is slower than one into a column of instants.
+
+**Test.** The case, and `sql/stored-local-time-outlasts-writes`. `writes/fill-keeps-its-zone` had made its column of instants from a `TIMESTAMP` constant, and now takes a `TIMESTAMPTZ`.

@@ -8,6 +8,8 @@ broken promise · plain use · D1
 
 **Cause.** crates/sql/src/declare/rules.rs:180 treats a check as a materialized view, which is always read in UTC.
 
-**Fix.** It is open. This has been proposed: save a check with the zone that declared it, as a default is, or with that zone written into its constants and calls.
+**Fix.** A check that depends on the zone is stored as `in_time_zone('Europe/Zurich', condition)`, and typing reads the condition in that zone. The zone is part of the text, so batches, `load`, `LIKE`, renames and backups needed nothing more. A field beside the text would have had to reach each of them. Such a check waits for version 13.
 
-**Test.** The case, which is expected to fail.
+The same mistake was in the other direction: `VALIDATE CONSTRAINT` read a check from UTC in its own session's zone, and `LIKE` and a new type refused it. They now read it in UTC.
+
+**Test.** The case, and `users/check-keeps-its-zone`.

@@ -17,7 +17,7 @@ use arrow::{
 use bytes::{Buf, BytesMut};
 use tallyfold_model::{
     Code, Column, ColumnRules, ColumnType, Error, Reason, Result, TableSpec,
-    time::{DAY, Source, Written, Zone, clock_text, parse_instant_in},
+    time::{DAY, Source, Written, Zone, clock_text, parse_instant_in, parse_wall_clock},
 };
 use tallyfold_sql::{CopyFormat, CopyHeader, CopyOptions};
 
@@ -219,7 +219,7 @@ impl RowReader {
                         .because(Reason::NotUtf8));
                 }
                 ColumnType::Timestamp
-                    if is_written && let Some(time) = as_in_sql(value, &self.zone) =>
+                    if is_written && let Some(time) = self.as_in_sql(value, name) =>
                 {
                     builder.append_value(time);
                 }
@@ -235,6 +235,16 @@ impl RowReader {
             }
         }
         Ok(())
+    }
+
+    /// A time with the offset that SQL gives it in a column.
+    fn as_in_sql(&self, written: &[u8], column: &str) -> Option<String> {
+        let text = str::from_utf8(written).ok()?.trim_ascii();
+        let micros = match self.rules.get(column).is_some_and(|it| it.is_wall_clock) {
+            true => parse_wall_clock(text),
+            false => parse_instant_in(text, &self.zone),
+        };
+        Some(chrono::DateTime::from_timestamp_micros(micros?)?.to_rfc3339())
     }
 
     fn check_nothing_follows(&mut self) -> Result<()> {
@@ -336,12 +346,6 @@ impl Cells<'_> {
     {
         Ok(Arc::new(self.each::<_, PrimitiveArray<T>>(|bytes| Some(read(bytes.try_into().ok()?)))?))
     }
-}
-
-/// A timestamp in any form that SQL takes, in one that a batch does.
-fn as_in_sql(written: &[u8], zone: &Zone) -> Option<String> {
-    let micros = parse_instant_in(str::from_utf8(written).ok()?.trim_ascii(), zone)?;
-    Some(chrono::DateTime::from_timestamp_micros(micros)?.to_rfc3339())
 }
 
 /// A time that SQL refuses and a batch would take, such as one whose offset has 23 hours.

@@ -4,9 +4,13 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, ColumnOption, DataType as Written},
 };
-use tallyfold_model::ColumnType;
+use tallyfold_model::{ColumnType, Version};
 
-use crate::{compound::STORED_SUM, error::unsupported, syntax, type_name, types};
+use crate::{
+    compound::{STORED_SUM, STORED_WALL_CLOCK},
+    error::unsupported,
+    syntax, type_name, types,
+};
 
 /// Whether a type has a value for each of another's.
 pub(super) fn holds_all_of(to: ColumnType, from: ColumnType) -> bool {
@@ -43,6 +47,16 @@ pub(super) fn is_double(written: &Written) -> bool {
     }
 }
 
+/// Whether a column is to be compared as a `REAL`. A node of version 12 would read its views and checks otherwise.
+pub(super) fn is_real(written: &Written, version: Version) -> bool {
+    let is_float = types::named(written).is_ok_and(|it| it.is_floating());
+    is_float && !is_double(written) && version >= Version::V13
+}
+
+pub(super) fn is_stored_wall_clock(written: &Written) -> bool {
+    written.to_string() == STORED_WALL_CLOCK
+}
+
 pub(super) fn places_of_sum(written: &Written) -> Option<u8> {
     let Written::Custom(name, modifiers) = written else { return None };
     modifiers.first().filter(|_| name.to_string() == STORED_SUM)?.parse().ok()
@@ -58,7 +72,8 @@ pub(super) fn column_type(name: &str, written: &Written) -> Result<(ColumnType, 
         _ if syntax::is_any_numeric(written) || places_of_sum(written).is_some() => {
             types::decimal(types::UNDECLARED_DIGITS.0, types::UNDECLARED_DIGITS.1)
         }
-        // A column holds instants, however its type is written.
+        _ if is_stored_wall_clock(written) => types::TIMESTAMP,
+        // Any other column holds instants, however its type is written.
         _ => types::with_timestamps(&types::named(written)?, &types::TIMESTAMP),
     };
     match ColumnType::from_arrow(&data_type) {

@@ -16,11 +16,14 @@ use datafusion::{
 };
 use tallyfold_model::{
     Code, Column, ColumnDefault, ColumnRules, ColumnType, Error, Fill, Fills, Reason, TableSpec,
-    Version,
+    Version, time::SessionZone,
 };
 
 use super::{
-    column_types::{column_type, holds_all_of, is_double, is_identity, places_of_sum, serial_type},
+    column_types::{
+        column_type, holds_all_of, is_double, is_identity, is_real, is_stored_wall_clock,
+        places_of_sum, serial_type,
+    },
     rules,
 };
 use crate::{
@@ -31,7 +34,7 @@ use crate::{
     layout::STORED,
     quoted, quoted_name,
     syntax::{self, name_of, sql_of},
-    walk_expressions_mut,
+    types, walk_expressions_mut,
 };
 
 pub(crate) const CONSTRAINTS: &str = "the only constraints are PRIMARY KEY, NOT NULL and CHECK";
@@ -97,6 +100,8 @@ impl Draft {
         self.spec.change_rules(at, |it| {
             (it.is_time, it.default) = (is_time, serial.as_ref().map(|_| numbering));
             it.is_double = is_double(&definition.data_type);
+            it.is_real = is_real(&definition.data_type, self.clock.version);
+            it.is_wall_clock = is_stored_wall_clock(&definition.data_type);
             it.places_of_sum = places_of_sum(&definition.data_type);
         });
         for option in &definition.options {
@@ -298,14 +303,18 @@ impl Draft {
     fn retype(&mut self, at: usize, to: &Written, using: Option<&ast::Expr>) -> Result<()> {
         let (former, rules) = (self.spec.columns[at].clone(), self.spec.rules(at).clone());
         let (column_type, is_time) = column_type(&former.name, to)?;
-        let is_same = (column_type, is_time) == (former.column_type, rules.is_time);
+        let is_wall_clock = is_stored_wall_clock(to)
+            || rules.is_wall_clock && types::named(to).is_ok_and(|it| types::is_wall_clock(&it));
+        let (is_double, is_real) = (is_double(to), is_real(to, self.clock.version));
+        let is_same = (column_type, is_time, is_wall_clock)
+            == (former.column_type, rules.is_time, rules.is_wall_clock);
         if self.fills.contains_key(&at) {
             return Err(unsupported(format!(
                 "one statement cannot fill \"{}\" twice",
                 former.name
             )));
         } else if is_same && using.is_none() {
-            self.spec.change_rules(at, |it| it.is_double = is_double(to));
+            self.spec.change_rules(at, |it| (it.is_double, it.is_real) = (is_double, is_real));
             return Ok(());
         }
         if rules.default.as_ref().is_some_and(ColumnDefault::is_serial) {
@@ -315,7 +324,10 @@ impl Draft {
             )));
         }
         let (takes_null, default) = (self.spec.takes_null(at), rules::default_sql(&self.spec, at));
-        let (new, checks) = (self.spec.columns.len(), self.spec.declared.checks.clone());
+        let (new, checks) = (self.spec.columns.len(), self.spec.declared.checks.iter());
+        let checks =
+            checks.map(|(name, it)| (name.clone(), rules::restated(it, &self.spec, self.clock)));
+        let mut checks = BTreeMap::from_iter(checks);
         let value = match using {
             Some(value) => self.over_former_row(value.clone())?,
             None => fill::reference(&self.spec, at)?,
@@ -326,7 +338,9 @@ impl Draft {
         self.spec.change_rules(new, |it| {
             *it = ColumnRules {
                 is_time,
-                is_double: is_double(to),
+                is_double,
+                is_real,
+                is_wall_clock,
                 place,
                 is_required: !takes_null,
                 ..ColumnRules::default()
@@ -340,8 +354,8 @@ impl Draft {
         if using.is_some() || self.unproven_columns.contains(&at) {
             self.unproven_columns.insert(new);
         }
-        for condition in checks.values() {
-            rules::condition(&syntax::parse_expr(condition)?, &self.spec, self.clock)?;
+        for condition in checks.values_mut() {
+            *condition = rules::condition(&syntax::parse_expr(condition)?, &self.spec, self.clock)?;
         }
         Arc::make_mut(&mut self.spec.declared).checks = checks;
         check_width(new + 1)
@@ -394,6 +408,8 @@ impl Draft {
             *it = ColumnRules {
                 is_dropped: true,
                 is_time: it.is_time,
+                is_real: it.is_real,
+                is_wall_clock: it.is_wall_clock,
                 place: it.place,
                 ..ColumnRules::default()
             }
@@ -456,7 +472,8 @@ pub fn flaw_probes(
     });
     let checks = spec.declared.checks.iter().filter(|(name, _)| has_check(name));
     let checks = checks.map(|(name, condition)| {
-        (format!("a row breaks the CHECK {name:?}"), format!("NOT ({condition})"), true)
+        let breach = format!("NOT {}", rules::in_zone(SessionZone::UTC, condition));
+        (format!("a row breaks the CHECK {name:?}"), breach, true)
     });
     nulls.chain(checks).map(|it| flaw_probe(spec, it)).collect()
 }

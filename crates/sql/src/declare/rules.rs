@@ -17,7 +17,8 @@ use datafusion::{
 };
 use parking_lot::Mutex;
 use tallyfold_model::{
-    Catalog, Code, ColumnDefault, ColumnType, Error, Reason, Snapshot, Table, TableId, TableSpec,
+    Catalog, Code, ColumnDefault, ColumnType, Declared, Error, Reason, Snapshot, Table, TableId,
+    TableSpec, Version, time::SessionZone,
 };
 
 use crate::{
@@ -34,7 +35,7 @@ use crate::{
     type_name,
     types::is_wall_clock,
     typing::{check_conversions, typed_with_kinds},
-    view_zone::check_view_in_zone,
+    view_zone::means_the_same,
     walk::{walk_expressions, walk_expressions_mut},
     write::{find_subquery, require_one_for_each_row, unnamed_rows},
 };
@@ -143,17 +144,18 @@ pub fn timed_defaults(table: &TableSpec) -> Option<String> {
     (!timed.is_empty()).then(|| format!("SELECT {}", timed.join(", ")))
 }
 
-/// A column holds instants, so an offset in a value counts.
+/// Where a column holds instants, an offset in a value counts.
 pub(crate) fn type_in_casts(table: &TableSpec, at: usize) -> String {
     match table.columns[at].column_type {
-        ColumnType::Timestamp => "TIMESTAMPTZ".into(),
+        ColumnType::Timestamp if !table.rules(at).is_wall_clock => "TIMESTAMPTZ".into(),
         _ => table.type_name(at),
     }
 }
 
-/// The text to keep of a `CHECK`, in which each column has its bare name.
+/// The text to keep of a `CHECK`, in which each column has its bare name. It is read in UTC, unless it names a zone.
 pub(super) fn condition(condition: &Expr, table: &TableSpec, clock: Clock) -> Result<String> {
-    let mut condition = condition.clone();
+    let (zone, condition) = named_zone(condition).unwrap_or((clock.zone, condition));
+    let (clock, mut condition) = (clock.in_zone(zone), condition.clone());
     require_plain(&mut condition)?;
     syntax::require_read_alike(&condition, clock.version)?;
     let own_name = |name: String| table.name == name || table.name.ends_with(&format!(".{name}"));
@@ -178,7 +180,38 @@ pub(super) fn condition(condition: &Expr, table: &TableSpec, clock: Clock) -> Re
     check_conversions(&Names::of_view(&catalog, None).plan(syntax::parse_query(&select)?)?)?;
     let fragment = view_fragment(typed(syntax::parse_query(&select)?, &catalog, None)?)?;
     fragment.require_known_to(clock.version, table).map_err(carry)?;
-    check_view_in_zone(&select, &catalog, clock, true).map(|()| text)
+    if means_the_same(&select, &catalog, clock, true)? {
+        return Ok(text);
+    } else if clock.version < Version::V13 {
+        return Err(unsupported(
+            "a CHECK that depends on the session's time zone needs `tallyfold cluster finalize`",
+        ));
+    }
+    let text = in_zone(zone, &text);
+    let (select, catalog) = query_of_breaches(&text, table);
+    view_fragment(typed(syntax::parse_query(&select)?, &catalog, None)?).map(|_| text)
+}
+
+/// The condition as it is read in a zone, whatever the session's.
+pub(super) fn in_zone(zone: SessionZone, condition: &str) -> String {
+    format!("{}({}, {condition})", Declared::IN_TIME_ZONE, quoted(&zone.to_string()))
+}
+
+/// The inverse of [`in_zone`].
+fn named_zone(condition: &Expr) -> Option<(SessionZone, &Expr)> {
+    let Expr::Function(call) = condition else { return None };
+    let [Expr::Value(zone), inner] = syntax::arguments_of(call)[..] else { return None };
+    let zone = SessionZone::parse(&zone.clone().into_string()?)?;
+    (syntax::parts_of(&call.name) == [Declared::IN_TIME_ZONE]).then_some((zone, inner))
+}
+
+/// A stored check as a session must declare it anew to keep its meaning.
+pub(crate) fn restated(condition: &str, table: &TableSpec, clock: Clock) -> String {
+    let (select, catalog) = query_of_breaches(condition, table);
+    match means_the_same(&select, &catalog, clock, true) {
+        Ok(true) => condition.into(),
+        _ => in_zone(SessionZone::UTC, condition),
+    }
 }
 
 pub(crate) fn require_plain(value: &mut Expr) -> Result<()> {

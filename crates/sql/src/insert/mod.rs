@@ -53,7 +53,7 @@ impl Values {
         planner: &Planner,
         mut select: String,
         mut query: Query,
-        columns: Vec<Column>,
+        (table, columns): (&Table, Vec<Column>),
         catalog: &Catalog,
         clock: Clock,
     ) -> Result<Self> {
@@ -61,7 +61,7 @@ impl Values {
             check_assignable(&given.data_type, column)?;
         }
         if let Some(converted) =
-            with_typed_conversions(&select, &query.columns, &columns, clock.zone)
+            with_typed_conversions(&select, &query.columns, table, &columns, clock.zone)
         {
             query = planner.select(syntax::parse_query(&converted)?, catalog, clock)?;
             select = converted;
@@ -125,7 +125,10 @@ fn plan_values(
         for (cell, column) in cells.filter(|(cell, _)| is_default(cell)) {
             *cell = default_of(table, &column.name)?;
         }
-        if let Some(arrays) = constants::evaluate(&rows, &columns.list, clock.zone)? {
+        // Only the planner tells wall-clock times from instants.
+        if !columns.list.iter().any(|column| holds_wall_clock(table, column))
+            && let Some(arrays) = constants::evaluate(&rows, &columns.list, clock.zone)?
+        {
             let rows =
                 named(&columns.list, arrays).and_then(|it| write_batch(&it)).map_err(carry)?;
             return Ok(Values { columns: columns.list, encoded: rows.into(), ..Values::default() });
@@ -138,7 +141,7 @@ fn plan_values(
     let planned = syntax::parse_query(&select).and_then(|it| planner.select(it, catalog, clock));
     let query = planned.or_else(|error| planner.select(query, catalog, clock).and(Err(error)))?;
     columns.fit(query.columns.len())?;
-    Values::of_query(planner, select, query, columns.list, catalog, clock)
+    Values::of_query(planner, select, query, (table, columns.list), catalog, clock)
 }
 
 /// Has the query make the conversions that depend on what only typing knows: whether a double stands for a
@@ -146,6 +149,7 @@ fn plan_values(
 fn with_typed_conversions(
     select: &str,
     given: &[OutputColumn],
+    table: &Table,
     columns: &[Column],
     zone: SessionZone,
 ) -> Option<String> {
@@ -159,6 +163,7 @@ fn with_typed_conversions(
             format!("{name}::numeric(38, {scale})")
         }
         (from, DataType::Utf8) if holds(from, DataType::is_temporal) => format!("{name}::text"),
+        _ if holds_wall_clock(table, column) => format!("{name}::timestamp"),
         (_, DataType::Timestamp(..)) if zone != SessionZone::UTC => format!("{name}::timestamptz"),
         (_, DataType::Date32) if zone != SessionZone::UTC => format!("{name}::date"),
         _ => name.clone(),
@@ -167,6 +172,11 @@ fn with_typed_conversions(
     let values = Vec::from_iter(values.chain(names[columns.len()..].iter().cloned()));
     let (values, names) = (values.join(", "), names.join(", "));
     (values != names).then(|| format!("SELECT {values} FROM ({select}) AS given ({names})"))
+}
+
+fn holds_wall_clock(Table { spec, .. }: &Table, column: &Column) -> bool {
+    let mut declared = spec.declared.columns.iter();
+    declared.any(|(&at, rules)| rules.is_wall_clock && spec.columns[at].name == column.name)
 }
 
 /// The query of an `INSERT`, in which each parameter that is a whole value is cast to its column's type.

@@ -8,7 +8,7 @@ use datafusion::{
     error::Result,
     logical_expr::{LogicalPlan, TableScan, TableSource, ident, lit},
 };
-use tallyfold_model::{TableId, Uncommitted};
+use tallyfold_model::{Table, TableId, Uncommitted};
 
 use crate::{
     error::carry,
@@ -16,6 +16,7 @@ use crate::{
     relations::unnamed_scan,
     sandboxed::{read_batch, write_batch},
     session::slot_source,
+    typing::as_real_column,
 };
 
 const OWN_ROWS: &str = "uncommitted";
@@ -64,11 +65,11 @@ pub(crate) fn with_slots_for_own_rows(
 
 /// The committed rows, with NULL in the columns that are not, and then the transaction's own.
 pub(crate) fn with_uncommitted(
-    table: TableId,
+    Table { id, spec, .. }: &Table,
     stored: Arc<dyn TableSource>,
     uncommitted: &Uncommitted,
 ) -> Result<LogicalPlan> {
-    let schema = stored.schema();
+    let (table, schema) = (*id, stored.schema());
     let (rows, has_own_rows) = match &uncommitted.rows {
         Some(rows) => {
             let rows = read_batch(rows.clone().into()).map_err(carry)?;
@@ -79,7 +80,16 @@ pub(crate) fn with_uncommitted(
         }
         None => (Arc::new(Streamed { table, schema: schema.clone() }) as _, true),
     };
-    let own = unnamed_scan(OWN_ROWS, table, rows)?.build()?;
+    let mut own = unnamed_scan(OWN_ROWS, table, rows)?;
+    // This scan does not lead typing to its table. One with fills is typed as its stored rows are, and gets these later.
+    if spec.stamp_column().is_none() && spec.declared.columns.values().any(|rules| rules.is_real) {
+        own =
+            own.project(spec.columns.iter().enumerate().map(|(at, it)| match ident(&it.name) {
+                column if spec.rules(at).is_real => as_real_column(column).alias(&it.name),
+                column => column,
+            }))?;
+    }
+    let own = own.build()?;
     let Some(committed_width) = uncommitted.committed_width else { return Ok(own) };
 
     let columns = schema.fields().iter().enumerate().map(|(at, field)| {

@@ -22,16 +22,16 @@ use datafusion::{
         sqlparser::ast,
     },
 };
-use tallyfold_model::{Catalog, Code, Error, PUBLIC, PlainView, time::SessionZone};
+use tallyfold_model::{Catalog, Code, Declared, Error, PUBLIC, PlainView, time::SessionZone};
 
 pub use self::sources::table_of;
 pub(crate) use self::{
     functions::FUNCTIONS,
-    sources::{in_memory, rows_of, scanned_size, unfilled_rows, with_size},
+    sources::{Expanded, in_memory, rows_of, scanned_size, unfilled_rows, with_size},
 };
 use self::{
     functions::Postgres,
-    sources::{Expanded, Source, to_be_filled},
+    sources::{Source, to_be_filled},
 };
 use crate::{
     Clock, Given, barrier,
@@ -325,7 +325,7 @@ impl ContextProvider for Names<'_> {
         }
         let internal = [syntax::LABEL, syntax::LISTED_ROWS, syntax::MATCH_CONDITION]
             .into_iter()
-            .chain([syntax::TINY, syntax::WITH_EACH, syntax::WITH_LISTED])
+            .chain([syntax::TINY, syntax::WITH_EACH, syntax::WITH_LISTED, Declared::IN_TIME_ZONE])
             .chain(crate::typing::GAP_FUNCTIONS)
             .find(|it| *it == name);
         FUNCTIONS.scalars.get(name).cloned().or_else(|| internal.map(scalar::untyped))

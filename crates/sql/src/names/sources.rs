@@ -68,9 +68,7 @@ pub(crate) fn in_memory(rows: RecordBatch) -> Result<Source> {
 pub(crate) fn rows_of(table: &Arc<Table>, catalog: &Catalog) -> Result<Source> {
     let committed = Arc::new(stored(table));
     Ok(match catalog.uncommitted.get(&table.id) {
-        Some(uncommitted) => {
-            Arc::new(Expanded(with_uncommitted(table.id, committed, uncommitted)?))
-        }
+        Some(uncommitted) => Arc::new(Expanded(with_uncommitted(table, committed, uncommitted)?)),
         None => committed,
     })
 }
@@ -91,7 +89,7 @@ impl TableSource for Stored {
 }
 
 /// A view or a series, which DataFusion replaces by its plan.
-pub(super) struct Expanded(pub(super) LogicalPlan);
+pub(crate) struct Expanded(pub(crate) LogicalPlan);
 
 impl TableSource for Expanded {
     fn schema(&self) -> SchemaRef {

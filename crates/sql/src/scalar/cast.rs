@@ -3,7 +3,10 @@
 use std::{str::FromStr, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BinaryArray, PrimitiveArray, StringArray, new_null_array},
+    array::{
+        Array, ArrayRef, AsArray, BinaryArray, ListArray, PrimitiveArray, StringArray,
+        new_null_array,
+    },
     compute::{CastOptions, can_cast_types, cast_with_options},
     datatypes::{
         ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float64Type, Int32Type,
@@ -67,14 +70,38 @@ pub(super) const BUILTINS: &[Builtin] = &[
         name: "float4",
         types: |given, _| takes(given, &[DataType::Float64], DataType::Float64),
         kernel: |call| {
-            call.map::<Float64Type, Float64Type>(0, |x| {
-                let narrow = f64::from(x as f32);
-                let fits = narrow.is_finite() == x.is_finite() && (narrow == 0.0) == (x == 0.0);
-                fits.then_some(canonical_nan(narrow)).ok_or_else(|| overflow("REAL"))
-            })
+            call.map::<Float64Type, Float64Type>(0, |x| as_real(x).ok_or_else(|| overflow("REAL")))
         },
     },
 ];
+
+/// The `REAL` that a double stands for, or those of an array. One that no `REAL` can hold stays as it is.
+pub(super) const NEAREST_REAL: &[Builtin] = &[Builtin {
+    name: "nearest real",
+    types: |given, _| {
+        let own = match given {
+            [DataType::List(_)] => DataType::new_list(DataType::Float64, true),
+            _ => DataType::Float64,
+        };
+        takes(given, std::slice::from_ref(&own), own.clone())
+    },
+    kernel: |call| {
+        let rounded = |values: &ArrayRef| -> ArrayRef {
+            let nearest = |x| as_real(x).unwrap_or(x);
+            Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(nearest))
+        };
+        let values = call.array(0)?;
+        let Some(lists) = values.as_list_opt::<i32>() else { return Ok(rounded(&values)) };
+        let (item, offsets, items, nulls) = lists.clone().into_parts();
+        Ok(Arc::new(ListArray::try_new(item, offsets, rounded(&items), nulls)?))
+    },
+}];
+
+fn as_real(x: f64) -> Option<f64> {
+    let narrow = f64::from(x as f32);
+    let fits = narrow.is_finite() == x.is_finite() && (narrow == 0.0) == (x == 0.0);
+    fits.then_some(canonical_nan(narrow))
+}
 
 fn is_possible(from: &DataType, to: &DataType) -> bool {
     // Arrow would hand over its count of days or microseconds.

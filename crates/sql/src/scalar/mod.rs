@@ -115,6 +115,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         arrays::POSITION,
         arithmetic::PRODUCT_AS,
         arrays::COMPARISON,
+        cast::NEAREST_REAL,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()
@@ -153,7 +154,7 @@ pub(crate) fn is_since_version_12(node: &Expr, schema: &DFSchema) -> bool {
 
 /// Whether it calls a builtin that version 12 lacks.
 pub(crate) fn is_since_version_13(node: &Expr) -> bool {
-    matches!(node, Expr::ScalarFunction(call) if call.name() == "compares with any")
+    matches!(node, Expr::ScalarFunction(call) if matches!(call.name(), "compares with any" | "nearest real"))
 }
 
 /// A call of the builtin with this name.

@@ -8,6 +8,7 @@ use datafusion::{
     error::Result,
     logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature},
 };
+use tallyfold_model::Declared;
 
 use super::ANY_ARGUMENTS;
 use crate::{
@@ -36,7 +37,9 @@ impl ScalarUDFImpl for Untyped {
 
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {
         match self.0 {
-            MATCH_CONDITION | WITH_EACH | WITH_LISTED => return Ok(DataType::Boolean),
+            MATCH_CONDITION | WITH_EACH | WITH_LISTED | Declared::IN_TIME_ZONE => {
+                return Ok(DataType::Boolean);
+            }
             GAPFILL => return Ok(TIMESTAMP),
             _ => {}
         }

@@ -181,7 +181,7 @@ fn with_arguments(mut function: Function, arguments: Vec<Expr>) -> Expr {
 }
 
 /// Those of a call, or none at all if any has a name or is a star.
-pub(super) fn arguments_of(function: &Function) -> Vec<&Expr> {
+pub(crate) fn arguments_of(function: &Function) -> Vec<&Expr> {
     let FunctionArguments::List(list) = &function.args else { return Vec::new() };
     plain_arguments(&list.args).unwrap_or_default()
 }

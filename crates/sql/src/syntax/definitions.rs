@@ -8,7 +8,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{BinaryOperator, Expr, FunctionArg, FunctionArguments},
 };
-use tallyfold_model::Version;
+use tallyfold_model::{Declared, Version};
 
 use super::{fields, numerals::is_tiny, parts_of, rows::SHORTEST_SET};
 use crate::{
@@ -47,6 +47,7 @@ fn retyped_form(expr: &Expr) -> Option<&'static str> {
         Expr::Function(call) => match (parts_of(&call.name).last()?.as_str(), &call.args) {
             // The parser takes the `ALL` of `LIKE ALL` for a function.
             ("all", _) => Some("ANY or ALL"),
+            (Declared::IN_TIME_ZONE, _) => Some("a time zone of its own"),
             ("time_bucket", FunctionArguments::List(list)) if list.args.iter().any(is_named) => {
                 Some("a named argument of time_bucket")
             }

@@ -4,7 +4,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments},
 };
-use tallyfold_model::Reason;
+use tallyfold_model::{Declared, Reason};
 
 use super::{casts::cast, expressions::is_untyped, parts_of};
 use crate::{
@@ -27,6 +27,7 @@ pub(super) fn checked(mut function: ast::Function) -> Result<ast::Function> {
     } else if FUNCTIONS.names().any(|known| known == name)
         || super::calls::OF_MANY_ROWS.contains(&&*name)
         || super::calls::SHORTHANDS.contains(&&*name)
+        || name == Declared::IN_TIME_ZONE
         || crate::typing::GAP_FUNCTIONS.contains(&&*name)
     {
         Ok(function)

@@ -42,6 +42,7 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 
 pub(crate) use asof::MATCH_CONDITION;
 pub(crate) use calls::OF_MANY_ROWS;
+pub(crate) use calls::arguments_of;
 pub(crate) use calls::plain_arguments;
 pub(crate) use casts::is_any_numeric;
 pub(crate) use clauses::analyzes;

@@ -21,7 +21,7 @@ use datafusion::{
     optimizer::analyzer::type_coercion::TypeCoercionRewriter,
     physical_expr::{PhysicalExpr, create_physical_expr},
 };
-use tallyfold_model::{Code, Error};
+use tallyfold_model::{Code, Declared, Error};
 
 use super::{intervals::holds_interval, numeric};
 use crate::{
@@ -289,6 +289,9 @@ impl<'a> Typer<'a> {
             }
             Expr::ScalarFunction(ref call) if super::GAP_FUNCTIONS.contains(&call.name()) => {
                 return Err(super::gaps::misplaced(&expr));
+            }
+            Expr::ScalarFunction(call) if call.name() == Declared::IN_TIME_ZONE => {
+                return self.in_own_zone(&call.args);
             }
             Expr::ScalarFunction(call) if call.name() == TINY => {
                 return Err(super::tiny::too_small());

@@ -21,6 +21,7 @@ mod listed;
 mod numeric;
 mod origins;
 mod quantifiers;
+mod real_columns;
 mod reals;
 mod recursion;
 mod stored_sums;
@@ -57,7 +58,7 @@ pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail}
 pub(crate) use gaps::{GAP_FUNCTIONS, GAPFILL};
 pub(crate) use interval_aggregates::OF_INTERVALS;
 pub(crate) use numeric::is_costly;
-pub(crate) use reals::is_real;
+pub(crate) use reals::{as_real_column, is_real};
 pub(crate) use stored_sums::places_to_note;
 use tallyfold_model::time::SessionZone;
 pub(crate) use time::{are_wall_clock, reads_clock};
@@ -84,6 +85,7 @@ pub(crate) fn typed_with_kinds(
     clock: Option<Clock>,
 ) -> Result<(LogicalPlan, Vec<DataType>)> {
     let plan = stored_sums::with_wide_products(uses::marked(gaps::marked(plan)?)?)?;
+    let plan = real_columns::rounded(plan)?;
     let run = |pass: &Pass| -> Result<_> {
         let plan = typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?;
         let fields = plan.schema().fields().iter();

@@ -6,13 +6,13 @@
 
 use arrow::datatypes::DataType::{self, Date32, Decimal128, Float64, Int32, Utf8};
 use datafusion::{
-    common::ScalarValue,
+    common::{ScalarValue, tree_node::TreeNode},
     error::Result,
     logical_expr::{Expr, expr::ScalarFunction, lit},
 };
 use tallyfold_model::time::SessionZone;
 
-use super::{Typer, are_wall_clock, erase::relabel, expr::evaluate, fold};
+use super::{Typer, are_wall_clock, erase::relabel, expr::evaluate, fold, reads_clock};
 use crate::{
     error::unsupported,
     scalar,
@@ -27,6 +27,26 @@ fn argument(zone: SessionZone) -> Option<Expr> {
 impl Typer<'_> {
     pub(crate) fn session_zone(&self) -> SessionZone {
         self.clock.map_or(SessionZone::UTC, |clock| clock.zone)
+    }
+
+    /// Types the condition of a `CHECK` that has kept the zone of its session, which is the first argument.
+    pub(super) fn in_own_zone(&self, arguments: &[Expr]) -> Result<Expr> {
+        // Subqueries have been typed by now, and a plan notes its readings of the clock in the session's zone.
+        let is_foreign = |node: &Expr| match node {
+            Expr::ScalarFunction(call) => Ok(reads_clock(call.name())),
+            _ => {
+                Ok(matches!(node, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_)))
+            }
+        };
+        if let [Expr::Literal(zone, _), condition] = arguments
+            && let Some(zone) = zone.try_as_str().flatten().and_then(SessionZone::parse)
+            && !condition.exists(is_foreign)?
+        {
+            let clock = Some(self.clock.unwrap_or(0.into()).in_zone(zone));
+            let typer = Typer { clock, ..*self };
+            return typer.condition(typer.typed(condition.clone())?);
+        }
+        Err(unsupported("\"in_time_zone\" takes a zone and the condition of a CHECK"))
     }
 
     /// The cast, if it goes by the session's zone.

@@ -6,20 +6,30 @@ use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, Int64Array, RecordBatch, new_empty_array},
-    datatypes::{DataType, Field, Schema},
+    datatypes::{DataType, Field, FieldRef, Schema},
 };
-use datafusion::{error::Result, logical_expr::TableSource};
-use tallyfold_model::{Catalog, Table, TableId, TableSpec, Uncommitted};
+use datafusion::{
+    error::Result,
+    logical_expr::{TableSource, ident},
+};
+use tallyfold_model::{Catalog, ColumnRules, Table, TableId, TableSpec, Uncommitted};
 
 use crate::{
     error::carry,
     error_of,
     layout::type_in_queries,
-    names::in_memory,
+    names::{Expanded, in_memory},
     quoted_name,
+    relations::unnamed_scan,
     sandboxed::{read_batch, write_batch},
     scalar::convert,
+    types::wall_clock,
+    typing::{as_real_column, relabel},
 };
+
+/// What a field may note of its column.
+const REAL: &str = "real";
+const WALL_CLOCK: &str = "wall clock";
 
 /// Each has the columns of the table that is written to, and some more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +58,18 @@ impl Given {
                 .map_err(|error| error_of(error.into()))?;
         }
         let names = table.columns.iter().map(|it| it.name.clone()).chain((0..).map(extra_name));
-        let rows = write_batch(&named_rows(names, columns)?)?;
+        let rows = named_rows(names, columns)?;
+        // The query that reads them knows only these rows, and not their table.
+        let noted = |(at, field): (usize, &FieldRef)| {
+            let ColumnRules { is_real, is_wall_clock, .. } = *table.rules(at);
+            let notes = [(REAL, is_real), (WALL_CLOCK, is_wall_clock)].into_iter();
+            let notes = notes.filter(|it| it.1).map(|(note, _)| (note.into(), String::new()));
+            Field::clone(field).with_metadata(notes.collect())
+        };
+        let schema =
+            Schema::new(Vec::from_iter(rows.schema().fields().iter().enumerate().map(noted)));
+        let rows = RecordBatch::try_new(schema.into(), rows.columns().to_vec());
+        let rows = write_batch(&rows.map_err(|error| error_of(error.into()))?)?;
         Ok((self.id(), Arc::new(Uncommitted { committed_width: None, rows: Some(rows) })))
     }
 
@@ -56,7 +77,27 @@ impl Given {
     pub(crate) fn source(name: &str, catalog: &Catalog) -> Option<Result<Arc<dyn TableSource>>> {
         let given = Self::ALL.into_iter().find(|it| it.name() == name)?;
         let rows = catalog.uncommitted.get(&given.id())?.rows.clone()?;
-        Some(read_batch(rows.into()).map_err(carry).and_then(in_memory))
+        Some(read_batch(rows.into()).map_err(carry).and_then(|rows| given.as_seen(rows)))
+    }
+
+    /// The rows, with the kinds that their fields note.
+    fn as_seen(self, rows: RecordBatch) -> Result<Arc<dyn TableSource>> {
+        let fields = rows.schema().fields().clone();
+        if fields.iter().all(|field| field.metadata().is_empty()) {
+            return in_memory(rows);
+        }
+        let values = fields.iter().map(|field| {
+            let (name, has) = (field.name(), |note| field.metadata().contains_key(note));
+            Ok(match ident(name) {
+                column if has(REAL) => as_real_column(column).alias(name),
+                column if has(WALL_CLOCK) => relabel(column, &wall_clock())?.alias(name),
+                column => column,
+            })
+        });
+        let values = values.collect::<Result<Vec<_>>>()?;
+        let names = fields.iter().map(|field| field.name().clone());
+        let rows = in_memory(named_rows(names, rows.columns().to_vec()).map_err(carry)?)?;
+        Ok(Arc::new(Expanded(unnamed_scan("given", self, rows)?.project(values)?.build()?)))
     }
 
     pub(super) fn in_sql(self) -> String {

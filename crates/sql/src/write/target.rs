@@ -201,7 +201,17 @@ impl PartDraft {
                 let query = planner.select(syntax::parse_query(&select)?, catalog, clock)?;
                 let types =
                     query.columns[columns.len()..].iter().map(|it| it.data_type.clone()).collect();
-                (Values::of_query(planner, select, query, columns, catalog, clock)?, types)
+                (
+                    Values::of_query(
+                        planner,
+                        select,
+                        query,
+                        (target.table, columns),
+                        catalog,
+                        clock,
+                    )?,
+                    types,
+                )
             }
         };
         Ok((Part { verb: self.verb, values, assigned }, carried_types))

@@ -131,6 +131,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     while let Some(input) = inputs.next().await {
         let mut input = input?;
         input.find_dialect(&args.dialect, Some(&loader.table.spec))?;
+        input.dialect.check_zone_applies(&loader.table.spec)?;
         if input.dialect.has_idle_zone(&loader.table.spec) {
             eprintln!(
                 "{}: --zone changes nothing, since it has no TIMESTAMP; --join-time makes one of a date and a time of day",

@@ -9,7 +9,7 @@ ZONE, DAY = ("UTC", "2026-01-01") if os.environ.get("CONTROL") else ("Asia/Tokyo
 @case
 def _():
     with Cluster(1) as c, c.pg() as session:
-        c.sql("CREATE TABLE t AS SELECT TIMESTAMP '2026-01-01 20:00' AS day")
+        c.sql("CREATE TABLE t AS SELECT TIMESTAMPTZ '2026-01-01 20:00Z' AS day")
         session.execute(f"SET TIME ZONE '{ZONE}'")
         session.execute("ALTER TABLE t ALTER day TYPE DATE")
         c.sql("CREATE MATERIALIZED VIEW days AS SELECT day, count(*) FROM t GROUP BY day")

@@ -235,6 +235,18 @@ impl Dialect {
         self.times.zone().is_some() && !self.given_columns(table).is_none_or(has_time)
     }
 
+    /// Fails if its `--zone` would shift the times of a column that holds no instants.
+    pub fn check_zone_applies(&self, table: &TableSpec) -> Result<()> {
+        let given = self.given_columns(table).unwrap_or_else(|| (0..table.columns.len()).collect());
+        match given.into_iter().find(|&at| table.rules(at).is_wall_clock) {
+            Some(at) if self.times.zone().is_some() => bail!(
+                "{:?} holds wall-clock times, which --zone would shift; leave it out, and write the offsets of any instants",
+                table.columns[at].name
+            ),
+            _ => Ok(()),
+        }
+    }
+
     /// Finds how numbers and times are written, from the columns that have them.
     fn find_spellings(&mut self, sample: &[SampledColumn], args: &Args, table: Option<&TableSpec>) {
         self.numbers = match (args.decimal_comma, args.decimal_point) {

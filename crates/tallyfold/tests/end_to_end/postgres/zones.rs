@@ -103,7 +103,8 @@ fn a_date_is_local_midnight_wherever_it_meets_an_instant() {
     ] {
         assert_eq!(client.ask(&format!("SELECT count(*) FROM {rows}")), "T 1 C Z", "{rows}");
     }
-    assert_eq!(client.ask("CREATE TABLE local AS SELECT ts::timestamp FROM t"), "0A000 Z");
+    assert_eq!(client.ask("CREATE TABLE local AS SELECT ts::timestamp FROM t"), "C Z");
+    assert_eq!(client.ask("RESET TIME ZONE; SELECT ts FROM local"), "C T 2018-10-28 00:30:00 C Z");
 }
 
 #[test]
