@@ -10,6 +10,6 @@
 
 That left the failure itself: `WHERE kwh = 76` spared the view that row and `WHERE kwh = 77` did not, so guesses found its values. A first try kept conditions above such a view's mark, but zone maps and the scan's coarser levels still dropped the row. Now a view whose conditions, or anything beneath them, may fail has its columns wrapped in a call that no rewrite passes, and a scan tests a condition on them row by row, last. So a reader's filter no longer prunes the scan of such a view: one that parses a text, narrows a number or computes one in or beneath its `WHERE`, `ON` or `HAVING`. Other views plan as before. Until all workers are upgraded, an earlier one still applies such a condition first.
 
-A view that fails on a row still fails, for every supplier. Calls that give a text, a truth value, or a time from times are taken not to fail, and a reader's `LIMIT` may end a scan before that row.
+A view that fails on a row still fails, for every supplier. Calls that give a text, a truth value, or a time from times were taken not to fail, and a reader's `LIMIT` could end a scan before that row, until [a later fix](barrier-with-a-failing-call-answers-guesses.md).
 
 **Test.** `reads/failing-barrier-answers-guesses`, and `a_view_that_fails_on_the_row_of_another_tells_nothing_of_it`.

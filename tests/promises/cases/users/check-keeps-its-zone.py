@@ -1,7 +1,9 @@
 """D1: a check keeps the zone that declared it when a session in another validates, copies or retypes it. CONTROL=1 stays in that zone."""
 import os
 
-from lab import Cluster, case, demand
+import psycopg
+
+from lab import Broken, Cluster, case, demand
 
 
 @case
@@ -15,7 +17,10 @@ def _():
             if not os.environ.get("CONTROL"):
                 db.execute("SET TIME ZONE 'America/New_York'")
             for change in "VALIDATE CONSTRAINT recent", "ALTER n TYPE BIGINT", "RENAME ts TO at":
-                db.execute(f"ALTER TABLE t{nth} {change}")
+                try:
+                    db.execute(f"ALTER TABLE t{nth} {change}")
+                except psycopg.Error as error:
+                    raise Broken(f"{change}, of a check from {zone}: {error}") from None
             db.execute(f"CREATE TABLE copied{nth} (LIKE t{nth} INCLUDING ALL)")
             for table in f"t{nth}", f"copied{nth}":
                 saved = [c.call("PUT", f"/v1/tables/{table}/batches/p/{seq}", f"at\n{time}\n", content_type="text/csv")[0] for seq, time in enumerate([before, midnight])]
