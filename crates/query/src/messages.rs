@@ -145,6 +145,16 @@ pub struct Fold {
     pub may_decline: bool,
 }
 
+impl Call for Fold {
+    type Reply = Option<Folded>;
+    const ID: u8 = 64;
+
+    /// A refusal would be the first reply, and would cancel the fold that is under way.
+    fn repeated(&self) -> Self {
+        Self { may_decline: false, ..self.clone() }
+    }
+}
+
 /// Gather these pieces and merge them.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Merge(pub Task, pub Vec<Piece>);
@@ -185,16 +195,18 @@ pub struct Edge {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Probe(pub Option<(Shard, Snapshot)>);
 
-/// How fit a node is to answer, from worst to best.
+/// How fit a node is to answer. The numbers order them from worst to best, and their positions travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     /// It does not answer probes in time, or gets nothing done. No node says this of itself.
-    Stalled,
+    Stalled = 0,
     /// It lacks some of the batches.
-    Behind,
+    Behind = 1,
     /// It has them all, but has yet to build its rollups, and would scan.
-    Cold,
-    Fit,
+    Cold = 2,
+    Fit = 4,
+    /// It has a scan that mostly waits, as for a core. It needs version 13.
+    Slow = 3,
 }
 
 /// The reply to a [`Probe`].
@@ -498,7 +510,6 @@ requests! {
 }
 
 scheduled! {
-    64: Fold => Option<Folded>,
     65: Merge => Folded,
     67: DirectoryRefresh => Listed,
     84: OpenRows => RowPage,

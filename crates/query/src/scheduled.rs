@@ -18,6 +18,11 @@ pub trait Call: Clone + Serialize + DeserializeOwned + Send + 'static {
     const ID: u8;
     /// See [`Request::SINCE`].
     const SINCE: Version = Version::FIRST;
+
+    /// What another node is asked while the first may still answer.
+    fn repeated(&self) -> Self {
+        self.clone()
+    }
 }
 
 /// A call, and its turn.

@@ -383,6 +383,12 @@ pub mod hedge {
 
     /// A reply is overdue after this long, and so is the reply to a probe.
     pub const OVERDUE: Duration = Duration::from_millis(60);
+    /// A piece of a scan is late after so many times as long as two thirds of the pieces have taken, and
+    /// [`OVERDUE`] more. Workers that share cores end one after another, the last half as late again.
+    pub const LATE_TIMES: u32 = 2;
+    /// Scans pass over a node that was slow for a time between these two.
+    pub const SHORTEST_RESPITE: Duration = Duration::from_secs(2);
+    pub const LONGEST_RESPITE: Duration = Duration::from_secs(64);
     /// The gap between probes doubles up to this.
     pub const LONGEST_GAP: Duration = Duration::from_millis(480);
     /// A node that leaves a probe unanswered for this long is out of reach.

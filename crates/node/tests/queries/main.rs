@@ -33,6 +33,7 @@
 //!   that to batches whose rows a statement has written anew.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
+//! - `stragglers` sees the late pieces of scans repeated, and then moved.
 //! - `tiles::*` holds random queries over series tiles to the same over their rows.
 //! - `summaries::*` restarts nodes on summaries that are whole, damaged, old or too large for memory.
 //! - `leader_loss::*` kills and freezes the ledger's leader, and holds every request to 0.7 s.
@@ -85,6 +86,7 @@ mod shortcuts;
 mod shuffles;
 mod state_tables;
 mod statements;
+mod stragglers;
 mod streams;
 mod subsets;
 mod subtraction;
@@ -152,6 +154,7 @@ fn main() {
         ("years", years::STORIES),
         ("gaps", gaps::STORIES),
         ("darkness", darkness::STORIES),
+        ("stragglers", stragglers::STORIES),
         ("dead_nodes", dead_nodes::STORIES),
         ("losses", losses::STORIES),
         ("lost_rewrites", lost_rewrites::STORIES),

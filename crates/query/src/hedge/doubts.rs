@@ -41,7 +41,7 @@ impl Doubts {
         doubts.retain(|_, doubt| doubt.probed.elapsed() < FORGOTTEN);
         doubts.remove(&(node, None));
         doubts.remove(&(node, probe.shard()));
-        if health < Health::Fit {
+        if health < Health::Slow {
             let shard = probe.shard().filter(|_| health > Health::Stalled);
             doubts.insert((node, shard), Doubt { health, probe, probed: Instant::now() });
         }

@@ -4,24 +4,31 @@
 //! are late, would multiply the very work that makes them late. So an overdue node is probed, for a
 //! few bytes. If it is not [fit](Health), the others are probed too, and one of them is asked only if
 //! it is fitter than all that have been. The first reply wins and the other calls are cancelled.
+//!
+//! A node that says it is slow is believed only if its piece of a scan is [late](pace) beside the other
+//! pieces. Later scans then give it a [respite](respites).
 
 mod doubts;
+mod pace;
 mod race;
+mod respites;
 
 use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tallyfold_host::Host;
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use tallyfold_host::{Class, Host, Turn};
 use tallyfold_model::{Code, Error, Layout, NodeId, Result, Shard};
 use tallyfold_net::Net;
 use tokio::{
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use self::{
     doubts::Doubts,
+    pace::Pace,
     race::{Race, Step},
+    respites::Respites,
 };
 use crate::{
     messages::{Health, Probe, Pulse},
@@ -35,7 +42,9 @@ pub struct Hedger {
     host: Host,
     net: Net,
     doubts: Arc<Doubts>,
+    respites: Arc<Respites>,
     silence: Duration,
+    pace: Option<Arc<Pace>>,
 }
 
 /// Some nodes, in the order to ask them.
@@ -47,12 +56,31 @@ pub struct Ranking {
 
 impl Hedger {
     pub fn new(host: Host, net: Net) -> Self {
-        Self { host, net, doubts: Arc::default(), silence: SILENCE }
+        let (doubts, respites) = Default::default();
+        Self { host, net, doubts, respites, silence: SILENCE, pace: None }
     }
 
     /// The same, but quick to take a silent node for lost.
     pub fn impatient(&self) -> Self {
         Self { silence: SHORT_SILENCE, ..self.clone() }
+    }
+
+    /// The same, for the calls that ask for so many pieces side by side. A refresh has no pace, since
+    /// another replica would first have to make its memos.
+    pub fn paced(&self, pieces: usize) -> Self {
+        Self { pace: (is_scan() && pieces > 1).then(|| Pace::new(pieces).into()), ..self.clone() }
+    }
+
+    /// Hears that so many of those pieces have come.
+    pub fn note_done(&self, pieces: usize) {
+        self.pace.iter().for_each(|pace| pace.note_done(pieces));
+    }
+
+    /// Has scans pass over a node for a while, if it is a scan that it has held up.
+    pub fn note_slow(&self, node: NodeId) {
+        if is_scan() {
+            self.respites.give(node, self.host.random());
+        }
     }
 
     pub fn me(&self) -> NodeId {
@@ -69,9 +97,10 @@ impl Hedger {
                 hedger.doubts.note(node, probe, health.unwrap_or(Health::Stalled));
             });
         }
-        match self.net.is_suspect(node) {
-            true => Health::Stalled,
-            false => self.doubts.health(node, probe),
+        match self.doubts.health(node, probe) {
+            _ if self.net.is_suspect(node) => Health::Stalled,
+            Health::Fit if is_scan() && self.respites.has(node) => Health::Slow,
+            health => health,
         }
     }
 
@@ -102,14 +131,15 @@ impl Hedger {
         let (mut calls, mut watches) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut race = Race::new(nodes.len(), probe.shard().is_some());
         let mut failure = Error::unavailable("no node holds it");
-        let ask = |at: usize| {
-            let request = Scheduled::new(request.clone(), &self.host);
+        let ask = |at: usize, is_alone: bool| {
+            let request = if is_alone { request.clone() } else { request.repeated() };
+            let request = Scheduled::new(request, &self.host);
             self.net.call(nodes[at], &request, NO_TIMEOUT).map(move |outcome| (at, outcome))
         };
         while !race.is_over() {
             while let Some(step) = race.next_step() {
                 match step {
-                    Step::Ask(at) => calls.push(ask(at)),
+                    Step::Ask(at) => calls.push(ask(at, calls.is_empty())),
                     Step::Watch { at, is_asked } => {
                         watches.push(self.watch((at, nodes[at]), probe, is_asked, &tell));
                     }
@@ -128,7 +158,11 @@ impl Hedger {
                 },
                 Some(silence) = watches.next() => silence,
                 Some((at, pulse)) = pulses.recv() => {
-                    race.note(at, pulse);
+                    let patience = self.pace.as_ref().and_then(|pace| pace.patience());
+                    race.note(at, pulse, patience);
+                    if race.is_held_up_by(at) {
+                        self.note_slow(nodes[at]);
+                    }
                     continue;
                 }
             };
@@ -157,9 +191,20 @@ impl Hedger {
         is_asked: bool,
         tell: &mpsc::Sender<(usize, Option<Pulse>)>,
     ) -> (usize, Error) {
-        let mut gap = if is_asked { OVERDUE } else { Duration::ZERO };
+        let pace = self.pace.as_ref().filter(|_| is_asked);
+        let mut late = pin!(OptionFuture::from(pace.map(|it| it.late(Instant::now()).fuse())));
+        // Most pieces of a scan would be overdue, and to probe them all takes more bytes than to ask them.
+        let mut gap = match pace {
+            Some(_) => LONGEST_GAP,
+            None if is_asked => OVERDUE,
+            None => Duration::ZERO,
+        };
         loop {
-            sleep(gap).await;
+            tokio::select! {
+                biased;
+                Some(()) = &mut late => gap = Duration::ZERO,
+                () = sleep(gap) => {}
+            }
             let mut call = pin!(self.probe(node, probe));
             let pulse = match timeout(OVERDUE, &mut call).await {
                 Ok(pulse) => pulse,
@@ -186,6 +231,10 @@ impl Hedger {
         }
         pulse
     }
+}
+
+fn is_scan() -> bool {
+    Turn::current().class == Class::Scan
 }
 
 impl Probe {

@@ -82,8 +82,9 @@ impl Tree {
     ) -> Result<Gathered> {
         let mut partial = self.empty_partial(plan)?;
         let shares = self.shares(plan, task, layout, pieces);
+        let paced = &Self { hedger: self.hedger.paced(pieces.len()), ..self.clone() };
         let ask = |share| {
-            let reply = cutoff.run_until_cancelled(self.ask(task, layout, share));
+            let reply = cutoff.run_until_cancelled(paced.ask(task, layout, share));
             reply.map(move |reply| (reply.unwrap_or_else(|| Err(cut_off())), share)).boxed()
         };
         let shares = shares.iter().map(Vec::as_slice);
@@ -111,10 +112,11 @@ impl Tree {
     }
 
     async fn ask(&self, task: &Task, layout: &Layout, share: &[Piece]) -> Result<Folded> {
-        match share {
+        let folded = match share {
             [piece] => self.fold(task, layout, piece).await,
             _ => self.merge(task, layout, share).await,
-        }
+        };
+        folded.inspect(|_| self.hedger.note_done(share.len()))
     }
 
     /// Hands a share to a worker that would be asked for one of its pieces anyway.
@@ -129,6 +131,10 @@ impl Tree {
         mergers.retain(|&node| listed.len() < MERGERS_TRIED && listed.insert(node));
         let (mut merged, edge) =
             self.call(&mergers, &Merge(task.clone(), share.to_vec()), Probe(None)).await?;
+        // A merger that has had its own piece folded elsewhere has found itself slow.
+        if merged.below.iter().all(|below| below.child != edge.child) {
+            self.hedger.note_slow(edge.child);
+        }
         merged.below.iter_mut().for_each(|edge| edge.level = edge.level.saturating_add(1));
         merged.below.push(edge);
         Ok(merged)

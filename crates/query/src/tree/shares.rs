@@ -40,7 +40,7 @@ impl Tree {
                 continue;
             };
             let is_far = is_by_site && layout.site(nearest) != layout.site(me);
-            let is_in_doubt = || self.hedger.health(nearest, probe_of(task, &piece)) < Health::Fit;
+            let is_in_doubt = || self.hedger.health(nearest, probe_of(task, &piece)) < Health::Slow;
             if (is_far || pieces.len() > fan_in) && shares.len() < fan_in && is_in_doubt() {
                 shares.push(vec![piece]);
             } else if is_far {

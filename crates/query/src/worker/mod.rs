@@ -39,9 +39,9 @@ mod whole;
 use std::sync::Arc;
 
 use futures::{FutureExt, future::try_join};
-use tallyfold_host::{Admitted, Backlog, Host, aside, rest};
+use tallyfold_host::{Admitted, Backlog, Class, Host, Turn, aside, rest};
 use tallyfold_ledger::Follower;
-use tallyfold_model::{Catalog, Code, Error, Result, Shard, Snapshot, Table, TableId};
+use tallyfold_model::{Catalog, Code, Error, Result, Shard, Snapshot, Table, TableId, Version};
 use tallyfold_net::Net;
 use tallyfold_sql::{Fragment, Planner, Weight};
 use tallyfold_store::{ShardReader, Store};
@@ -103,6 +103,8 @@ pub struct Worker {
     running: Semaphore,
     /// The folds that no rollup serves.
     scans: Backlog,
+    /// The folds that have the low priority of scans, from their arrival on.
+    unhurried: Backlog,
     log: Log,
 }
 
@@ -138,6 +140,7 @@ impl Worker {
             pins: PinnedReaders::default(),
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
+            unhurried: Backlog::default(),
             log: Log::new(),
             tree: Tree::new(host.clone(), net.clone(), config, memory),
             net: net.clone(),
@@ -226,6 +229,8 @@ impl Worker {
     fn pulse(&self, Probe(shard): Probe) -> Pulse {
         shard.into_iter().for_each(|(_, through)| self.follower.expect(through));
         let health = shard.map_or(Health::Fit, |(it, through)| self.readiness.health(it, through));
+        let is_slow = self.unhurried.is_held_up() && self.net.versions().has(Version::V13);
+        let health = if is_slow { health.min(Health::Slow) } else { health };
         Pulse { health, progress: self.scanner.progress() }
     }
 
@@ -321,6 +326,7 @@ impl Worker {
         Fold { task, piece, may_decline }: Fold,
     ) -> Result<Option<Folded>> {
         let _running = self.admit()?;
+        let _unhurried = (Turn::current().class == Class::Scan).then(|| self.unhurried.track());
         let folding = Folding { may_decline, ..self.folding(&task, piece).await? };
         match folding.run(&task).await {
             Err(error) if may_decline && error.code == Code::Overloaded => Ok(None),
