@@ -5,7 +5,7 @@ The independent checks of the resolver, of scans and of what clients saw left le
 | lead | how it was tried | outcome |
 | --- | --- | --- |
 | `readmit` on two replicas at once | On three processes, with files of three ages | It repeated, and is [mended](../bugs/replicas/two-readmits-part-the-replicas.md). |
-| A newer copy is put back after `readmit` | On three processes: `replicas/newer-copy-after-a-readmit` | It repeated, and stays open. See below. |
+| A newer copy is put back after `readmit` | On three processes: `replicas/newer-copy-after-a-readmit` | It repeated, and was [mended later](../bugs/replicas/newer-copy-after-a-readmit.md). See below. |
 | Readmitted rows whose `cluster_by` value was forgotten | On three processes | It repeated, and is [mended](../bugs/operator/readmitted-rows-have-no-district.md). |
 | A list that lacks a repeat is shipped to new replicas | All three replicas of release 0.6 were given such a list, and then upgraded one by one, two on empty disks: `upgrades/upgrade-mends-a-list-of-superseded-rows` | No upgraded node takes one. Nothing compares two lists of the new format. |
 | A scan without a pin meets a sweep that began under an earlier watermark | Not on processes, where the window is one page of a sweep | The [fix for pins](../bugs/resolver/erasure-unmarks-pinned-rows.md) raises the list's watermark for every reader. |

@@ -78,6 +78,9 @@ pub enum Loss {
         snapshot: Snapshot,
         /// The replica's partition.
         partition: PartitionId,
+        /// The snapshots whose batches it is about to take from files that have missed an erasure, in order.
+        #[serde(default, with = "crate::since_v12")]
+        readmitted: Vec<Span>,
     },
     /// A longer retention has lowered the watermark. No batch is lost, but whatever has followed the
     /// watermark upwards is void. Only the ledger makes one, from version 11 on.

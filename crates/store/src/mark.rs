@@ -36,7 +36,7 @@ fn contents(fingerprints: &[u64]) -> Vec<u8> {
 /// What the mark of some snapshot says, as far as it can be read.
 pub struct Vouchers {
     clean: Snapshot,
-    listed: BTreeSet<u64>,
+    pub listed: BTreeSet<u64>,
 }
 
 impl Vouchers {
@@ -79,8 +79,8 @@ impl Mark {
         if marked <= metadata.span.after {
             return Ok(());
         }
-        let paths = twins(&self.folder.path, marked);
-        paths.iter().try_for_each(|path| self.add(path, &[metadata.fingerprint()]))
+        let fingerprints = self.folder.shard_state.lock().fingerprints_of(metadata);
+        twins(&self.folder.path, marked).iter().try_for_each(|path| self.add(path, &fingerprints))
     }
 
     /// Gives each twin of the mark what only the other has, at a start.

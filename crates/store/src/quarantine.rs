@@ -17,6 +17,7 @@ use tallyfold_model::{Code, Result, Span};
 use tokio::time::Instant;
 
 use crate::{
+    batch::Wanted,
     folder::{Folder, files_in},
     log::{self, LogCopy, Salvage},
     old_keys::{Admitted, admit},
@@ -180,6 +181,7 @@ impl Review<'_> {
             );
             // The mark must be up to date before it can vouch for them.
             self.segments.empty_trash()?;
+            self.vouch_for_own_segments()?;
             self.readmit_stale_copies()?;
         }
         let quarantine =
@@ -283,8 +285,10 @@ impl Review<'_> {
             && (shard_state.lacks_retracted_in(segment.span())
                 || shard_state.segments(segment.span()).next().is_some()
                 || shard_state.loose(segment.span()).any(|(_, copy)| copy.is_some()));
+        let salted = shard_state.salted_fingerprints(&segment.metadata);
         drop(shard_state);
-        let mut is_fit = Some(!is_damaged && !is_unfit && !is_wanted_in_part);
+        let is_outdated = !is_ordered && !salted.iter().all(|it| vouchers.listed.contains(it));
+        let mut is_fit = Some(!is_damaged && !is_unfit && !is_wanted_in_part && !is_outdated);
         if is_ordered && is_fit == Some(true) {
             is_fit = self.owns_all_rows(&segment)?;
         }
@@ -304,10 +308,17 @@ impl Review<'_> {
         }
         let unpacker = Unpacker::new(self.folder, &Arc::new(segment), &lost)?;
         for unit in 0.. {
-            let Some(copies) = unpacker.lacking_in(unit)? else { break };
-            let named = copies
-                .into_iter()
-                .map(|(it, copy)| LogCopy { name: (it.attempt, erasure.digest_of(&it).0), copy });
+            let is_wanted = |batch: &Wanted| {
+                let state = self.folder.shard_state.lock();
+                let mut salts =
+                    state.readmissions.within(Span::only(batch.snapshot), erasure.clean);
+                state.is_lacking(batch) && !(is_outdated && salts.next().is_some())
+            };
+            let Some(copies) = unpacker.copies_in(unit, is_wanted)? else { break };
+            let named = copies.into_iter().map(|(it, copy)| {
+                let digest = self.folder.shard_state.lock().digest_of(erasure, &it);
+                LogCopy { name: (it.attempt, digest.0), copy }
+            });
             self.take_back(named, is_ordered)?;
         }
         Ok(())
@@ -332,6 +343,17 @@ impl Review<'_> {
             }
         }
         Ok(owns_all)
+    }
+
+    /// Keeps in use the damaged segments whose lacking batches are being readmitted.
+    fn vouch_for_own_segments(&self) -> Result<()> {
+        let state = self.folder.shard_state.lock();
+        let old = state.segments(Span::through(state.erasure().clean));
+        let touched = Vec::from_iter(
+            old.filter(|it| !state.salted_fingerprints(&it.metadata).is_empty()).cloned(),
+        );
+        drop(state);
+        touched.iter().try_for_each(|segment| self.segments.mark.vouch_for(&segment.metadata))
     }
 
     fn readmit_stale_copies(&self) -> Result<()> {

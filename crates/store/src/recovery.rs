@@ -222,6 +222,7 @@ fn recover_shard(shard: &LocalShard, files: Vec<String>) -> Result<()> {
         shard_state.learn(listing);
     }
     shard_state.recorded = shard_state.cursor();
+    shard_state.readmissions.vouched = vouchers.listed;
     drop(shard_state);
 
     for (segment, twins) in suspects {

@@ -6,6 +6,6 @@
 
 **Fix.** As for a give-up, every other holder must first say that it lacks the batches. A holder that has them gives them, and the order is then deleted as needless. An old segment also takes the place of no batch that the replica already holds: only its lacking ones are taken.
 
-**Not covered.** [Orders on two replicas at once](two-readmits-part-the-replicas.md) were mended later. A newer copy that is put back after a readmission [still parts them](../../checks/leads-of-the-resolver.md).
+**Not covered.** [Orders on two replicas at once](two-readmits-part-the-replicas.md) were mended later, and so was [a newer copy that is put back](newer-copy-after-a-readmit.md).
 
 **Test.** The case, `old_files_are_not_readmitted_while_a_holder_may_have_better_ones` and `old_files_are_readmitted_once_the_silent_holder_is_back_without_its_disk`.

@@ -22,13 +22,15 @@ impl Request for Correct {
     const METHOD: Method = Method { id: 62, purpose: Purpose::Maintenance, cancellable: true };
 }
 
-/// Tells such a node that files of a shard are about to count again, although they have missed an erasure.
+/// Tells such a node that files of a shard are about to count again for these snapshots, although they have missed
+/// an erasure.
 #[derive(Serialize, Deserialize)]
-pub struct Readmit(pub Shard);
+pub struct Readmit(pub Shard, pub Vec<Span>);
 
 impl Request for Readmit {
-    /// The shard's batches whose retractions have been erased, which only the ledger still knows.
-    type Reply = BTreeSet<Attempt>;
+    /// When that was recorded, and the shard's batches whose retractions have been erased, which only the ledger
+    /// still knows.
+    type Reply = (Snapshot, BTreeSet<Attempt>);
     const METHOD: Method = Method { id: 213, purpose: Purpose::Maintenance, cancellable: true };
     const SINCE: Version = Version::V13;
 }
@@ -46,17 +48,26 @@ impl Request for ClaimReadmitted {
 }
 
 pub async fn record(ledger: Ledger, Shard { table, partition }: Shard) -> Result<()> {
-    record_loss(&ledger, table, |snapshot| Loss::Correction { snapshot, partition }).await
+    let correction =
+        |snapshot| vec![Loss::Correction { snapshot, partition, readmitted: Vec::new() }];
+    record_losses(&ledger, table, correction).await.map(drop)
 }
 
 /// Nobody can tell which deletions are undone, so every answer over the table names a loss of unknown size.
-pub async fn record_readmission(ledger: Ledger, shard: Shard) -> Result<BTreeSet<Attempt>> {
+pub async fn record_readmission(
+    ledger: Ledger,
+    Readmit(shard, readmitted): Readmit,
+) -> Result<(Snapshot, BTreeSet<Attempt>)> {
     let removals = ledger.removals(shard.table);
     // A worker of version 12 may ask too, and then this fails.
     removals.widen_keys(shard).await?;
-    record_loss(&ledger, shard.table, |snapshot| Loss::Inherited { snapshot, rows: None }).await?;
+    let losses = |snapshot| {
+        let correction = Loss::Correction { snapshot, partition: shard.partition, readmitted };
+        vec![correction, Loss::Inherited { snapshot, rows: None }]
+    };
+    let recorded = record_losses(&ledger, shard.table, losses).await?;
     let erased = Span::through(removals.state().map_or(Snapshot::EMPTY, |it| it.erased));
-    Ok(removals.batches(shard.partition, erased).await?.retracted().collect())
+    Ok((recorded, removals.batches(shard.partition, erased).await?.retracted().collect()))
 }
 
 pub async fn claim(
@@ -67,14 +78,14 @@ pub async fn claim(
     ledger.claim_stored_keys(shard, keys).await
 }
 
-async fn record_loss(
+async fn record_losses(
     ledger: &Ledger,
     table: TableId,
-    loss: impl FnOnce(Snapshot) -> Loss,
-) -> Result<()> {
+    losses: impl FnOnce(Snapshot) -> Vec<Loss>,
+) -> Result<Snapshot> {
     ledger.newest().await?;
     match ledger.catalog().tables.get(&table) {
-        Some(table) => ledger.give_up(table, vec![loss(ledger.applied())]).await.map(drop),
-        None => Ok(()),
+        Some(table) => ledger.give_up(table, losses(ledger.applied())).await,
+        None => Ok(ledger.applied()),
     }
 }

@@ -89,8 +89,8 @@ impl PlacementController {
         net.serve_with(ledger.clone(), |ledger, _, correction::Correct(shard)| {
             correction::record(ledger, shard)
         });
-        net.serve_with(ledger.clone(), |ledger, _, correction::Readmit(shard)| {
-            correction::record_readmission(ledger, shard)
+        net.serve_with(ledger.clone(), |ledger, _, readmit| {
+            correction::record_readmission(ledger, readmit)
         });
         net.serve_with(ledger.clone(), |ledger, _, keys| correction::claim(ledger, keys));
         net.serve_with(ledger.clone(), |ledger, _, erasure::HoldErasure| async move {

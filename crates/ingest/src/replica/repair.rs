@@ -143,12 +143,16 @@ impl Sweep<'_> {
 
     /// Lets old files count again on an operator's order, once the ledger has recorded that and knows their keys.
     async fn readmit(&self, through: Snapshot) -> Result<()> {
-        let Replica { net, store, .. } = self.replica;
+        let Replica { net, store, follower, view, .. } = self.replica;
         if store.awaits_readmission(self.shard) && store.lacking_count(self.shard) > 0 {
             self.require_no_other_readmitter().await?;
             self.require_no_better_copy(through).await?;
-            let retracted =
-                net.call(self.ledger()?, &Readmit(self.shard), CORRECTION_TIMEOUT).await?;
+            let readmit = Readmit(self.shard, store.spans_to_readmit(self.shard));
+            let (recorded, retracted) =
+                net.call(self.ledger()?, &readmit, CORRECTION_TIMEOUT).await?;
+            // The store would set aside whatever it took in before it has heard of that record.
+            follower.expect(recorded);
+            let _ = view.subscribe().wait_for(|view| recorded <= view.through).await;
             store.readmit(self.shard, retracted);
         }
         for keys in store.unclaimed_old_keys(self.shard).chunks(KEYS_IN_A_COMMAND) {
@@ -253,7 +257,7 @@ impl Sweep<'_> {
             let put = |(it, copy): (Wanted, BatchCopy)| {
                 disk.watch(
                     copy.bytes.len(),
-                    store.put_copy(shard, it.attempt, erasure.digest_of(&it), copy),
+                    store.put_copy(shard, it.attempt, store.digest_of(shard, erasure, &it), copy),
                 )
             };
             join_all(verified.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;

@@ -715,6 +715,60 @@ async fn only_one_replica_readmits_its_files_although_all_are_ordered_to() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_from_before_a_readmission_gives_way_to_the_readmitted_one() {
+    for (is_fetched, is_merged) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = past_with_negative_row().await;
+        let mut old = cluster.machine(3).image();
+        erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+        let table = cluster.ledger(0).catalog().table("t").unwrap().id;
+        let (_, entry) = cluster.ledger(0).find(table, &batch(BATCHES)).await.unwrap().unwrap();
+        let is_trimmed = async |store: &Store| {
+            let mut copies = store.read(store.shards()[0], vec![(&entry).into()], usize::MAX).await;
+            copies.remove(0).map(|it| it.trimmed.is_some())
+        };
+        if is_fetched {
+            // A replica that has just fetched the batch has it in its log.
+            cluster.kill(5);
+            cluster.start(5, MemoryMachine::new(50)).await;
+            while cluster.store(5).shards().is_empty()
+                || is_trimmed(cluster.store(5)).await.is_none()
+            {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            seconds(1).await;
+        }
+        let mut newer = cluster.machine(5).image();
+        let segment = old.files.keys().find(|path| path.ends_with(".segment")).unwrap();
+        old.files.insert(format!("{}/readmit", segment.rsplit_once('/').unwrap().0), Vec::new());
+        let [first, ..] = REPLICAS.map(|worker| cluster.kill(worker));
+        cluster.start(3, first.restart_from(old)).await;
+        cluster.start(4, MemoryMachine::new(44)).await;
+        cluster.start(5, MemoryMachine::new(55)).await;
+        assert_eq!(rows_taken_back(&cluster).await, Some(2));
+
+        if is_merged {
+            let mut both = cluster.machine(5).image();
+            both.files.append(&mut newer.files);
+            newer = both;
+        }
+        let machine = cluster.kill(5);
+        cluster.start(5, machine.restart_from(newer)).await;
+        seconds(30).await;
+        cluster.heal().await;
+        assert_eq!(is_trimmed(cluster.store(5)).await, Some(false), "{is_fetched}, {is_merged}");
+
+        // No replica needs another for what it has once been given.
+        let machines = REPLICAS.map(|worker| cluster.kill(worker));
+        for (worker, machine) in REPLICAS.into_iter().zip(machines) {
+            cluster.start(worker, machine.restart_from(machine.image())).await;
+            seconds(5).await;
+            assert_eq!(is_trimmed(cluster.store(worker)).await, Some(false), "n{worker} alone");
+            cluster.kill(worker);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rows_that_are_readmitted_may_have_any_cluster_by_value() {
     let mut cluster = Cluster::with_epochs_of(8, 3).await;
     replace_table(cluster.ledger(0), TableSpec { cluster_by: Some(0), ..table_of("v") }).await;

@@ -119,7 +119,7 @@ impl From<Loss> for model::Loss {
                 }
             }
             _ if ttl_buckets.is_empty() && spans.is_empty() && singles.is_empty() => {
-                Self::Correction { snapshot, partition }
+                Self::Correction { snapshot, partition, readmitted: Vec::new() }
             }
             _ => Self::Batches(Arc::new(model::LostBatches {
                 partition,

@@ -403,7 +403,8 @@ async fn split(setup: &'static Setup) -> Result<()> {
     let ledger = &scene.0.ledger;
     let table = ledger.catalog().table("t")?.clone();
     let partition = table.losses[0].partition().unwrap();
-    let correction = Loss::Correction { partition, snapshot: ledger.applied() };
+    let correction =
+        Loss::Correction { partition, snapshot: ledger.applied(), readmitted: Vec::new() };
     ledger.give_up(&table, vec![correction]).await?;
     scene.run("ALTER TABLE t SET (retention = '1 minute')").await?;
     for (lost, kept) in [(12, &[98, 99][..]), (0, &[99])] {
@@ -478,8 +479,11 @@ async fn overtaken() -> Result<()> {
     let correct = async |scene: &Scene| {
         let ledger = &scene.0.ledger;
         let table = ledger.catalog().table("t")?.clone();
-        let correction =
-            Loss::Correction { partition: shard.partition, snapshot: ledger.applied() };
+        let correction = Loss::Correction {
+            partition: shard.partition,
+            snapshot: ledger.applied(),
+            readmitted: Vec::new(),
+        };
         ledger.give_up(&table, vec![correction]).await
     };
     correct(&scene).await?;

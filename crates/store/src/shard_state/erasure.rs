@@ -8,6 +8,7 @@ use super::ShardState;
 use crate::{
     batch::{Batch, CopyName, Position, Wanted},
     erasure_progress::Erasure,
+    segment::SegmentMetadata,
     segment_handle::Segment,
 };
 
@@ -97,7 +98,7 @@ impl ShardState {
 
     /// The name under which the log must have a committed batch.
     pub fn copy_name(&self, batch: &Wanted) -> CopyName {
-        (batch.attempt, self.erasure().digest_of(batch).0)
+        (batch.attempt, self.digest_of(self.erasure(), batch).0)
     }
 
     /// See [`crate::Store::suits`]. Until it has heard from the ledger, a shard does not know how
@@ -172,13 +173,20 @@ impl ShardState {
         for segment in Vec::from_iter(self.segments(old).cloned()) {
             self.quarantine_segment(&segment);
         }
-        let loose = Vec::from_iter(self.loose(old).map(|(batch, _)| batch.clone()));
+        self.rename_copies(&[old], |state| state.become_clean(erased));
+    }
+
+    /// Makes a change after which the loose batches of some spans need copies of other names.
+    pub(super) fn rename_copies(&mut self, spans: &[Span], change: impl FnOnce(&mut Self)) {
+        let loose = spans.iter().flat_map(|&span| self.loose(span));
+        let loose = Vec::from_iter(loose.map(|(batch, _)| batch.clone()));
         for batch in &loose {
             let name = self.copy_name(&batch.id);
             self.claims.remove(&name);
+            self.lacking.remove(&batch.id.position());
             self.unclaimed.extend(self.copies.contains_key(&name).then_some(name));
         }
-        self.become_clean(erased);
+        change(self);
         loose.into_iter().for_each(|batch| self.loosen(batch));
     }
 
@@ -186,7 +194,12 @@ impl ShardState {
     pub fn clean_fingerprints(&self) -> Vec<u64> {
         let in_use = self.segments(Span::through(self.erasure.clean));
         let quarantine = self.quarantine.segments.values().filter_map(|it| it.clean_fingerprint);
-        in_use.map(|segment| segment.metadata.fingerprint()).chain(quarantine).collect()
+        in_use.flat_map(|it| self.fingerprints_of(&it.metadata)).chain(quarantine).collect()
+    }
+
+    /// What it must list of one segment.
+    pub fn fingerprints_of(&self, segment: &SegmentMetadata) -> Vec<u64> {
+        [vec![segment.fingerprint()], self.salted_fingerprints(segment)].concat()
     }
 
     fn become_clean(&mut self, through: Snapshot) {

@@ -34,6 +34,7 @@ impl ShardState {
             return false;
         }
         self.last_loss = last_loss;
+        losses.clone().for_each(|loss| self.learn_readmission(loss));
         let losses = Vec::from_iter(losses.filter_map(Loss::batches).cloned());
         let lost = self.loose.extract_if(.., |_, batch| is_given_up(&losses, batch));
         for batch in lost.map(|(_, batch)| batch.id).collect::<Vec<_>>() {

@@ -17,6 +17,7 @@ mod expiry;
 mod losses;
 mod policy;
 mod quarantine;
+mod readmissions;
 mod removals;
 mod shipping;
 
@@ -29,7 +30,8 @@ use std::{
 use tallyfold_model::{Attempt, KeySet, LostBatches, Snapshot, Span, Watermarks};
 
 use self::{
-    alignment::Alignment, audit::Audit, quarantine::QuarantinedFiles, removals::KnownRemovals,
+    alignment::Alignment, audit::Audit, quarantine::QuarantinedFiles, readmissions::Readmissions,
+    removals::KnownRemovals,
 };
 pub use self::{
     audit::Audited,
@@ -94,6 +96,7 @@ pub struct ShardState {
     doubtful: BTreeSet<Snapshot>,
     pub removals: KnownRemovals,
     pub erasure: ErasureState,
+    pub readmissions: Readmissions,
     pub alignment: Alignment,
     pub audit: Audit,
     pub pinned: PinnedWatermarks,

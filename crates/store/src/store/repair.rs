@@ -75,6 +75,16 @@ impl Store {
         self.inspect(shard, |it| it.quarantine.readmission) >= Some(Readmission::Intended)
     }
 
+    /// The snapshots whose batches that order would take from old files.
+    pub fn spans_to_readmit(&self, shard: Shard) -> Vec<Span> {
+        self.inspect(shard, ShardState::spans_to_readmit).unwrap_or_default()
+    }
+
+    /// [`Erasure::digest_of`], also for a batch that has been readmitted.
+    pub fn digest_of(&self, shard: Shard, erasure: Erasure, batch: &Wanted) -> Digest {
+        self.inspect(shard, |it| it.digest_of(erasure, batch)).unwrap_or(batch.digest)
+    }
+
     /// Says that the ledger has heard of that order, so that it is carried out. The `retracted` batches come
     /// back without their rows.
     pub fn readmit(&self, shard: Shard, retracted: BTreeSet<Attempt>) {
