@@ -39,6 +39,11 @@ pub trait Disk: Send + Sync + 'static {
     /// How many files and connections the process may have open at once.
     fn most_open_files(&self) -> usize;
 
+    /// What tells a file from any copy of it, if this disk has such a thing. It outlasts renames and restarts.
+    fn identity(&self, _path: &str) -> Result<Option<u128>> {
+        Ok(None)
+    }
+
     /// All of a file.
     fn read(&self, path: &str) -> Result<Bytes> {
         let file = self.open(path)?;

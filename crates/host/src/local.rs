@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     fs,
     io::{ErrorKind, Result},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -284,6 +284,13 @@ impl Disk for LocalMachine {
 
     fn sync_folder(&self, folder: &str) -> Result<()> {
         self.sync_with(folder, sync_names)
+    }
+
+    fn identity(&self, path: &str) -> Result<Option<u128>> {
+        let file = fs::metadata(self.root.join(path))?;
+        // An inode is soon given out again, and not every file system keeps times of birth.
+        let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        Ok(Some(born.unwrap_or_default().as_nanos() << 64 | u128::from(file.ino())))
     }
 
     fn most_open_files(&self) -> usize {

@@ -6,18 +6,19 @@
 
 **Cause.** Voters that restart together excuse a sole absent member which their log shows as replaced.
 
-**Fix.** It is open. The wait was built, by dropping that excuse from `are_enough`, and run on real processes:
+**Fix.** The wait was built first, by dropping that excuse from `are_enough`, and run on real processes:
 
 | | this case | `ledger/ledger-waits-for-a-replaced-worker` (P44) |
 | --- | --- | --- |
 | with the excuse | BROKEN | holds |
 | with the wait | holds | BROKEN: every request gets a 503 until an operator acts |
 
-The voters' files are the same in both cases, and so is all that they can hear, so no rule on those satisfies both. The second takes one dead worker and one power loss, which the promises cover. The first takes all voters losing synced data together, which they exclude. So the excuse stays.
+The voters' files are the same in both cases, and so is all that they can hear, so no rule on those satisfies both. The second takes one dead worker and one power loss, which the promises cover. The first takes all voters losing synced data together, which they exclude.
 
-Two other ways were weighed, and not built.
+But the files themselves differ where their bytes do not. A voter that takes part keeps a file `original` with that file's own inode and time of birth, and writes it anew each minute. A voter that starts and finds another identity knows that its folder was copied, and does not excuse the replaced member. Both cases now hold.
 
-- **Wait for a limited time.** The wrong answer would only come later.
-- **Notice that a folder is a copy**, by the inode and birth time of one of its files, and wait only then. That would pass this case, which copies folders. But it misses a volume's snapshot, `rsync` into the same folder, and a disk that only pretends to sync, which are the usual ways to go back.
+That covers `cp`, `tar`, `rsync` and restores from a backup of files, but for an `rsync` back within the same minute or with `--inplace` onto the same file. It costs one small sync a minute. It also costs a wait: if most voters' folders are moved to other file systems together while the only other member is dead, the cluster needs `accept-loss`, which then loses nothing. One copied voter is vouched for by the others. The time of a file's last change was not used, since `chown` sets it, and some orchestrators run that at each start.
 
-**Test.** The case, as an expected failure.
+**What no fix can cover.** A snapshot of a whole volume, or a disk that only pretends to sync, keeps identities too. The voters then have exactly what they have in the case of P44, so whatever they do breaks one of the two. A limited wait only gives the wrong answer later.
+
+**Test.** The case, and `a_folder_is_a_copy_once_its_files_are_put_back_and_not_when_it_is_moved`. `ledger/absent-witness-of-restored-volumes` shows the rest, as an expected failure.

@@ -10,6 +10,6 @@
 
 Having the returned worker wait until a later fact is on the voters' disks does not help either, since those disks are what is put back. All that knows of the batch is on the one node that is away.
 
-Its first text is [an expected failure](absent-witness-hides-a-confirmed-batch.md).
+Its first text [holds](absent-witness-hides-a-confirmed-batch.md) now that voters notice copied files. This case deletes the file by which they do, to stand for a volume's snapshot.
 
 **Test.** The case demands that the ledger stops once that node returns, and that answers name the loss after `accept-loss`.

@@ -15,10 +15,16 @@ use crate::rules::{LogPosition, forgotten};
 /// 2. Those may be the voters themselves, whose disks are in doubt, so most other members have answered
 ///    too. One absent node is excused, or a small cluster would wait for any dead worker, unless it is the only
 ///    member that does not vote, and so the only witness. Even that is not awaited once the log shows
-///    that its vote or all its partitions have gone to others, since it may have been dead for long.
+///    that its vote or all its partitions have gone to others, since it may have been dead for long. But if
+///    the asker's folder [is a copy](super::original), that log may be from before the member returned.
 /// 3. Some member of every site has answered. Whole sites are put back from snapshots of their volumes,
 ///    and the one that is absent may be the only one that was not.
-pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[NodeId]) -> bool {
+pub(super) fn are_enough(
+    layout: &Layout,
+    voters: &BTreeSet<NodeId>,
+    silent: &[NodeId],
+    is_copy: bool,
+) -> bool {
     let have_most_answered = |nodes: &[NodeId]| {
         2 * nodes.iter().filter(|node| !silent.contains(node)).count() > nodes.len()
     };
@@ -34,7 +40,7 @@ pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[N
     };
     let is_excused = match silent {
         [] => true,
-        [absent] => silent != others || was_replaced(absent),
+        [absent] => silent != others || was_replaced(absent) && !is_copy,
         _ => false,
     };
     layout.partitions.values().all(|partition| have_most_answered(&partition.replicas))

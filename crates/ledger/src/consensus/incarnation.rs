@@ -31,6 +31,7 @@ use super::{
     incarnation_number::IncarnationNumbers,
     lease::{Promises, outgrown},
     machine::Machine,
+    original,
     peers::Peers,
     presumed_loss::testify_until_accepted,
     runtime::OnHost,
@@ -73,6 +74,8 @@ pub(crate) struct Incarnation {
     pub(super) may_go_on: AtomicBool,
     /// The members that its inquiry need not wait for.
     pub(super) excused: Vec<NodeId>,
+    /// Whether its folder was found to be a copy, and so may well be old.
+    pub(super) is_copy: bool,
     /// The ballot of the last leader that lacked entries which this replica has.
     pub(super) refused: Mutex<Option<Ballot>>,
     pub(super) incarnation_numbers: IncarnationNumbers,
@@ -245,6 +248,7 @@ async fn one_incarnation(
     let observed = salvage.unapplied(seen, &view.head.state.timeline_ids).map(|id| (id, seen));
     let loaded = IncarnationNumbers::load(&node.host, folder, node.config.me.id).await;
     let excused = excused::take(node).await;
+    let is_copy = original::is_copy(&node.host, folder).await;
     let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
     let ((report, written), writing) = (oneshot::channel(), replica.clone());
     node.host.spawn(async move { drop((report.send(writer.await), writing)) });
@@ -283,6 +287,7 @@ async fn one_incarnation(
         prospect: AsyncMutex::default(),
         may_go_on: AtomicBool::new(has_new_partner),
         excused,
+        is_copy,
         refused: Mutex::default(),
         incarnation_numbers,
         observed,
@@ -301,6 +306,7 @@ async fn one_incarnation(
             make_way_for_faster_disks(node, &incarnation),
             watch_over_leaders(node, &incarnation),
             testify_until_accepted(node),
+            original::keep_declaring(&node.host, folder),
         );
         Ok(())
     };

@@ -150,7 +150,10 @@ impl Inquiry {
         let lacks = missing.is_some();
         let lacks_voters = !unheard_voters.is_empty() || !emptied.is_empty();
         let are_excused = silent.iter().all(|it| incarnation.excused.contains(it));
-        if lacks || lacks_voters || !are_excused && !are_enough(&layout, &voters, &silent) {
+        if lacks
+            || lacks_voters
+            || !are_excused && !are_enough(&layout, &voters, &silent, incarnation.is_copy)
+        {
             if lacks || began.elapsed() >= PATIENCE {
                 // A dead worker must not hide from the operator that voters have lost their disks.
                 let blames_silence =

@@ -8,7 +8,8 @@
 //! ask whether the ledger has forgotten anything, and `attendance` says whose answers they need;
 //! `peer_reports` spreads their findings, `appeal` stops the ledger and accepts a loss, and `leap`
 //! shuts out other histories; `presumed_loss` is for a quorum of empty disks;
-//! `excused` carries an operator's word over a restart; `prospect` reads a log while there is no leader;
+//! `excused` carries an operator's word over a restart; `original` tells a folder from its copies;
+//! `prospect` reads a log while there is no leader;
 //! and `sole_voter` guards a node whose disk may be from before there were others.
 //! With `partner`, an operator has one of two voters go on without the other.
 
@@ -23,6 +24,7 @@ mod inquiry;
 mod leap;
 pub(crate) mod lease;
 mod machine;
+mod original;
 mod partner;
 mod peer_reports;
 mod peers;

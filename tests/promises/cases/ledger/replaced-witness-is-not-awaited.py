@@ -1,4 +1,4 @@
-"""B1, X29: all voters are put back to when the only other node had been replaced. It has seen a batch since, and is
+"""B1, X29: all voters' volumes are put back to when the only other node had been replaced. It has seen a batch since, and is
 away again. Nothing tells the voters of that batch, which is a limit of the guarantees. So the ledger stops once that node
 returns, and after `accept-loss` no answer lacks the batch without saying so. CONTROL=1 starts it with them, and then no answer
 may ever lack the batch."""
@@ -31,6 +31,9 @@ def _():
         for node in VOTERS:
             shutil.rmtree(c.data(node))
             (c.folder / f"old-{node}").rename(c.data(node))
+            # A volume's snapshot shows no sign of being a copy.
+            for sign in c.data(node).rglob("original"):
+                sign.unlink()
         count = lambda node="n0": c.ask("SELECT count(*) FROM t", node, timeout_ms=3000)[1].get("rows")
         if os.environ.get("CONTROL"):
             c.start(*c.nodes)

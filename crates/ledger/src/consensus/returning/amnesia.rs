@@ -85,7 +85,8 @@ impl Amnesia {
         let silent =
             Vec::from_iter(self.layout.members.keys().copied().filter(|&it| !is_heard(it)));
         let is_missed = !has_entry && self.observers.iter().any(|&it| is_heard(it));
-        let has_waited = self.rule == Rule::TimeLimit || are_enough(&self.layout, &voters, &silent);
+        let has_waited =
+            self.rule == Rule::TimeLimit || are_enough(&self.layout, &voters, &silent, false);
         (is_vouched_for(me, &reports, ballot) || has_waited && !is_missed).then_some(has_entry)
     }
 }
