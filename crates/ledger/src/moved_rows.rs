@@ -41,6 +41,14 @@ impl Request for TestOrigins {
 }
 
 impl Ledger {
+    /// The origin that the rows of a saved batch have once they are moved on.
+    pub fn origin_of(&self, table: TableId, saved: &Entry) -> RowOrigin {
+        match self.0.state(|state| state.only_seems_moved(table, saved)) {
+            true => RowOrigin::itself(saved),
+            false => RowOrigin::of(saved),
+        }
+    }
+
     /// The parts of each successor of a batch, from the oldest to the newest. It looks for none unless the table
     /// was altered within a span, which begins when the batch was saved.
     pub async fn successors(
@@ -86,6 +94,8 @@ pub(crate) struct Trail {
     /// How many rows it had at most.
     rows: u32,
     origin: RowOrigin,
+    /// What its rows name instead, if it is a client's batch that [only seems moved](Ledger::origin_of).
+    itself: Option<RowOrigin>,
 }
 
 impl Trail {
@@ -99,6 +109,7 @@ impl Trail {
             is_of_remains: saved.digest.is_of_remains(),
             rows: saved.rows,
             origin: RowOrigin::of(saved),
+            itself: saved.batch.is_named_by_update().then(|| RowOrigin::itself(saved)),
         }
     }
 
@@ -122,6 +133,7 @@ impl Trail {
             is_of_remains,
             rows: u32::MAX,
             origin,
+            itself: None,
         }
     }
 }
@@ -264,7 +276,8 @@ impl<'a> MovedRows<'a> {
                         self.last_with_untraced_rows =
                             self.last_with_untraced_rows.max(Some(entry.snapshot));
                     }
-                    if entry.batch.has_rows_of(&self.batch.origin) {
+                    let mut origins = std::iter::once(&self.batch.origin).chain(&self.batch.itself);
+                    if origins.any(|origin| entry.batch.has_rows_of(origin)) {
                         self.note(shard, entry).await;
                     }
                 }
@@ -300,7 +313,8 @@ impl<'a> MovedRows<'a> {
             return Ok(self.retractions_of_successors(&table).await?.map(|it| [own, it].concat()));
         }
         // Rows that are moved again name their first batch, and not this one.
-        let has_moved_on = !self.found.is_empty() || self.has_met_shared_rows;
+        let has_moved_on = self.found.keys().any(|it| it.has_rows_of(&self.batch.origin))
+            || self.has_met_shared_rows;
         let are_mixed = self.batch.batch.origin().is_some() && has_moved_on;
         if are_mixed {
             self.found.clear();

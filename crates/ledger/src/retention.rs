@@ -163,7 +163,12 @@ async fn detail_epochs(node: Arc<Node>) {
     loop {
         rest(SWEEP_PAUSE).await;
         if node.state(|state| {
-            state.definitions.catalog.tables.values().any(|it| it.has_shorter_steps())
+            state
+                .definitions
+                .catalog
+                .tables
+                .values()
+                .any(|it| it.has_shorter_steps() || it.last_rewrite().is_some())
         }) {
             let began = Instant::now();
             // If it fails, the next look finds it still to do.

@@ -41,6 +41,12 @@ impl RowOrigin {
         }
     }
 
+    /// That of a batch which has brought its rows itself, whatever its name says.
+    pub fn itself(saved: &Entry) -> Self {
+        let last_time = saved.zone_map.times.map_or(i64::MAX, |it| it.last);
+        Self::Batch(saved.batch.clone().into(), Some(last_time))
+    }
+
     /// What a row of a shared batch records of it, if it is one batch.
     pub fn in_row(&self) -> Option<String> {
         self.in_rows().map(|texts| texts.into_inner().0)
@@ -156,6 +162,12 @@ impl BatchId {
                 RowOrigin::Batch(Self { producer: first.into(), seq: self.seq }.into(), None)
             }
         })
+    }
+
+    /// Whether it has a name such as a gateway gives to the updated rows of one batch.
+    pub fn is_named_by_update(&self) -> bool {
+        ending_of_writer(&self.producer).is_some()
+            && matches!(self.origin(), Some(RowOrigin::Batch(..)))
     }
 
     /// Whether its rows are from this origin, and not from an earlier batch with the same identity.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a batch is tried as a replay only, like one that no longer fits its table's names. A refusal of the name now takes a look-up.
 
-The other half stays open: that batch still passes for a statement's, so its rows go with the batch that its name points to once they have been updated. An entry keeps nothing but the name that says who made it, and a restore gives entries new writers.
+[The other half](../upgrades/reserved-name-of-an-earlier-producer.md) is that such a batch passed for a statement's once its rows were updated.
 
 **Test.** The case.

@@ -8,6 +8,16 @@ wrong answer · several faults · P61, P49, D1, P65
 
 **Cause.** crates/ledger/src/sealing/predecessors.rs:54 seeks predecessors only for a loss that is still to be given up. Nothing looks at losses that 0.5 recorded.
 
-**Fix.** It is open. This has been proposed: For a keyed table with a recorded loss at its last rewrite, have the list of lost batches show the predecessors that are left, and `problems` name it, so that `give-up --predecessors` takes them. Or keep rows from before the last rewrite from counting.
+**Fix.** If a loss of a keyed shard has batches of its last rewrite, a reader takes all rows from before that rewrite for superseded. Each of them either has a successor, which supersedes it anyway, or has lost it, and answers name that loss. No file changes, so a look back before the rewrite and a fetch still give the old values. It costs one look at the table for each scan.
 
-**Test.** The case, which is expected to fail.
+| option | verdict |
+| --- | --- |
+| give the predecessors up at the upgrade | It deletes the last copy of rows that the operator could read the day before. |
+| list them for `give-up --predecessors` | Answers stay wrong until somebody acts. |
+| let a resent batch take its successor's place | No record has the `USING` or the default that filled it. |
+| treat the rewrite as a `TRUNCATE` in the store | The resolver would then mark no predecessor, and backups go by those marks. |
+| leave them out in the reader | Chosen. Scans, lookups and rollups all go through it. A backup lists those batches without rows, since a restored table has no loss in any shard. |
+
+**Not covered.** A backup by 0.5 or 0.6 has the rows, and they count in its restore. A hidden row still outranks a later one with a lower version. A gateway that has cached a partial from a worker of the old release keeps those rows in it until it restarts.
+
+**Test.** The case, and `predecessors_that_an_earlier_release_has_left_do_not_count`. `upgrades/earlier-give-up-stays-out-after-all` tries faults, an erasure and a restore afterwards.

@@ -8,6 +8,8 @@ wrong answer · several faults · P49, D89
 
 **Cause.** crates/ledger/src/sealing/lost.rs:140 counts an outlined epoch as saved by its last snapshot, so none of the epoch that holds the rewrite counts as removed.
 
-**Fix.** It is open. This has been proposed: Keep in an outline the amount from before a rewrite or `TRUNCATE`, or end an epoch there. For outlines that exist, give `rows_at_most` in place of `rows`.
+**Fix.** The epoch that a table's last rewrite cuts keeps its timeline, as one that a `TRUNCATE` cuts does. If an earlier release has outlined it, each replica of the ledger fetches the timeline back from the manifest within seconds, as for a shorter retention. That costs about 40 KB for each shard of such a table, and three reads of the index every two seconds.
 
-**Test.** The case, which is expected to fail.
+**Not covered.** If the manifest was lost before the upgrade too, nothing tells how many of the epoch's batches came before the rewrite, and the loss is named too large.
+
+**Test.** The case, and `a_rewritten_batch_of_an_old_epoch_is_given_up_once`.

@@ -8,6 +8,10 @@ lost data · unusual use · P29, P4, P65
 
 **Cause.** `BatchId::origin` in crates/model/src/origin.rs reads an origin from any producer's name, and `is_reserved` (line 103) guards only new saves, before any look for a duplicate.
 
-**Fix.** It is open. This has been proposed: The replay can be mended by looking for the identity before refusing the name. For the row, only a test of the name against what the ledger knows of its writer, or against the entry's own writer, could tell such a batch from a statement's. Otherwise it is a limit of older data.
+**Fix.** [The replay](../operator/replay-under-a-reserved-name-is-refused.md) was mended first. For the row, the ledger does know something: it notes each snapshot at which an update has moved rows, and until when a table was being restored. A batch with such a name that was saved at no such snapshot is a client's. From version 13 on, its updated rows name that batch itself, so they go with its retraction and with no other. It costs a look at up to 512 notes for each batch with such a name whose rows are updated again.
 
-**Test.** The case, which is expected to fail.
+The entry's writer was no help, since a gateway has one for its clients and its statements.
+
+**Not covered.** Rows that 0.5 or 0.6 has updated already name the other batch, and nothing records more. The same holds after a restore, which keeps neither notes nor writers, and if more than 512 updates have made the notes before and after the batch into one.
+
+**Test.** The case, and `a_name_like_a_statements_ties_no_rows_to_another_batch`. `upgrades/reserved-name-was-updated-earlier` shows the rest, as an expected failure.

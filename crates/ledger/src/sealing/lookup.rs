@@ -369,12 +369,14 @@ impl Node {
             .await
     }
 
-    /// Fetches the timelines that a shorter retention [needs](View::epochs_to_detail).
+    /// Fetches the timelines that are [needed again](View::epochs_to_detail).
     pub async fn detail_epochs(self: &Arc<Self>) -> Result<()> {
         let lacking = |view: &Arc<View>| Ok((view.clone(), view.epochs_to_detail()?));
         let (view, lacking) = self.read_at_length(Snapshot::EMPTY, lacking).await?;
         for (shard, epoch) in lacking {
-            let (entries, view) = (self.manifest(&view, shard, epoch).await?, view.clone());
+            // A manifest that is out of reach must not hold up the others.
+            let Ok(entries) = self.manifest(&view, shard, epoch).await else { continue };
+            let view = view.clone();
             self.host.io(move || view.detail_epoch(shard, &epoch, &entries)).await?;
         }
         Ok(())

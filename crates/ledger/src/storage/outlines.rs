@@ -127,7 +127,8 @@ impl View {
         Ok(matches!(self.detail(shard, &epoch)?, Detail::Outline(_)).then_some(epoch))
     }
 
-    /// The outlined epochs that need their timelines back, since a shorter retention is about to cut them.
+    /// The outlined epochs that need their timelines back, since a shorter retention is about to cut them, or since
+    /// an earlier release has outlined one that a rewrite cuts.
     pub fn epochs_to_detail(&self) -> Result<Vec<(Shard, Epoch)>> {
         let (state, mut epochs) = (&self.head.state, Vec::new());
         for table in state.definitions.catalog.tables.values().filter(|it| it.has_shorter_steps()) {
@@ -143,6 +144,21 @@ impl View {
                     {
                         epochs.push((shard, epoch));
                     }
+                }
+            }
+        }
+        for table in state.definitions.catalog.tables.values() {
+            let Some(rewritten) = table.last_rewrite() else { continue };
+            for status in state.shards.in_table(table.id) {
+                let shard = Shard { table: table.id, partition: status.partition };
+                if let Some(epoch) =
+                    self.sealed_epochs(shard, Span::only(rewritten)).next().transpose()?
+                    && is_rewritten_in(table, &epoch)
+                    && !table.losses_in(shard.partition).any(|loss| loss.touches(epoch.span))
+                    && self.index.get(&keys::outline(shard, epoch.span.through))?.is_some()
+                    && self.index.get(&keys::timeline(shard, epoch.span.through))?.is_none()
+                {
+                    epochs.push((shard, epoch));
                 }
             }
         }
@@ -215,6 +231,7 @@ impl View {
             after = end;
             // Every answer counts the batches before a truncation, and the others have no whole manifest.
             let must_stay = epoch.span.contains(truncated.previous())
+                || is_rewritten_in(table, &epoch)
                 || table.losses_in(shard.partition).any(|loss| loss.touches(epoch.span))
                 || self.may_be_cut(table, &epoch)
                 || self.resealing(shard, end)?.is_some();
@@ -231,6 +248,13 @@ impl View {
         }
         self.index.write(writes).map(|()| after)
     }
+}
+
+/// Whether an epoch may have both batches and their successors, of which a loss must count only the latter.
+fn is_rewritten_in(table: &Table, epoch: &Epoch) -> bool {
+    table
+        .last_rewrite()
+        .is_some_and(|at| epoch.span.contains(at) && epoch.span.contains(at.previous()))
 }
 
 /// About so many marks are read in the time that it takes to sweep a record.

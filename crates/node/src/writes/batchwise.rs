@@ -161,8 +161,9 @@ impl<'a> Writer<'a> {
             (self.fetch_each(&committed, batches).fuse(), Group::default());
         while !fetched.is_done() && committed.spec.columns.len() <= self.table.spec.columns.len() {
             let next = fetched.try_next().await?;
-            let pieces =
-                group.add_or_end(next.map(|(it, rows)| (Lineage::of_committed(&it), rows)));
+            let lineage =
+                |it| Lineage::of_committed(&it, self.front.ledger.origin_of(committed.id, &it));
+            let pieces = group.add_or_end(next.map(|(it, rows)| (lineage(it), rows)));
             let old = joined(&self.table.spec, pieces.iter().map(|(_, rows)| rows))?;
             let runs = Vec::from_iter(
                 pieces

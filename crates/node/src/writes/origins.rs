@@ -61,10 +61,10 @@ impl Lineage {
         }
     }
 
-    pub fn of_committed(batch: &Entry) -> Self {
+    pub fn of_committed(batch: &Entry, origin: RowOrigin) -> Self {
         let lifetime =
             batch.zone_map.times.map_or(Lifetime::Forever, |it| Lifetime::Until(it.last));
-        Self { lifetime, origin: Some(RowOrigin::of(batch)), successor: None }
+        Self { lifetime, origin: Some(origin), successor: None }
     }
 
     /// Whether a statement may have a great many like it, whose batches are then small.
@@ -196,7 +196,10 @@ impl Writer<'_> {
             if trace.holders.len() <= self.front.most_origins_apart {
                 trace.holders.insert((batch.snapshot, batch.attempt));
             }
-            let lineage = Arc::new(Lineage::of_committed(&batch));
+            let lineage = Arc::new(Lineage::of_committed(
+                &batch,
+                self.front.ledger.origin_of(table.id, &batch),
+            ));
             for (number, count) in numbers {
                 let hash = hashes.get(number as usize).ok_or_else(Error::met_a_bug)?;
                 trace.copies.entry(*hash).or_default().push((lineage.clone(), count));

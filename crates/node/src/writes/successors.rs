@@ -16,7 +16,7 @@ use hashbrown::HashMap;
 use tallyfold_host::aside;
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::{AlterTable, Step, Transaction, conflict};
-use tallyfold_model::{Code, Entry, Error, Result, Snapshot, Table};
+use tallyfold_model::{Code, Entry, Error, Result, RowOrigin, Snapshot, Table};
 use tallyfold_query::{Answer, Change, Order, QueryRequest};
 use tallyfold_sql::{Part, RowSet, batch_bytes, row_hashes, stored_rows};
 
@@ -256,8 +256,11 @@ impl Writer<'_> {
 
 /// It still has the identity of the batch itself.
 fn lineage_of_successor(table: &Table, batch: Entry) -> Lineage {
-    let mut lineage =
-        if table.is_keyed() { Lineage::INSERTED } else { Lineage::of_committed(&batch) };
+    let mut lineage = if table.is_keyed() {
+        Lineage::INSERTED
+    } else {
+        Lineage::of_committed(&batch, RowOrigin::of(&batch))
+    };
     // A row may still count though a new batch that ended with it would be too old.
     if let Lifetime::Until(last) = &mut lineage.lifetime
         && table.spec.expires_by_row()

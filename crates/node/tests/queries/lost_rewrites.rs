@@ -14,7 +14,7 @@ use tallyfold_backup::TableManifest;
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::Permit;
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot, Version};
+use tallyfold_model::{BatchId, Code, Error, Loss, NodeId, Snapshot, Version};
 use tokio::time::sleep;
 
 use crate::{
@@ -34,6 +34,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("the_advised_snapshot_precedes_every_lost_rewrite", || twice(OPEN).boxed_local()),
     ("so_it_does_in_sealed_epochs", || twice(SEALED).boxed_local()),
     ("a_predecessor_after_a_lost_batch_is_listed_to_be_fetched", || behind_a_loss().boxed_local()),
+    ("predecessors_that_an_earlier_release_has_left_do_not_count", || left().boxed_local()),
+    ("a_rewritten_batch_of_an_old_epoch_is_given_up_once", || outlined().boxed_local()),
+    ("a_name_like_a_statements_ties_no_rows_to_another_batch", || named().boxed_local()),
     ("a_later_loss_takes_no_predecessor", || later().boxed_local()),
     ("the_refusal_of_a_resent_batch_names_its_moved_rows", || advised(OPEN).boxed_local()),
     ("so_it_does_without_the_manifest", || advised(SEALED).boxed_local()),
@@ -59,6 +62,11 @@ const SEALED: &Setup = &Setup {
         (OPEN.tune)(it);
         it.ledger.epoch_batches = 2;
     },
+    ..*OPEN
+};
+const OUTLINED: &Setup = &Setup {
+    name: "outlined",
+    tune: |it| (it.ledger.epoch_batches, it.ledger.detailed_batches) = (8, 8),
     ..*OPEN
 };
 const PLAIN: &str = "CREATE TABLE t (meter INT, kwh INT)";
@@ -271,6 +279,59 @@ async fn revived(setup: &'static Setup) -> Result<()> {
     ensure!(scene.given_up().await? == json!([[4, 4]]));
     ensure!(scene.save("p", 0).await.is_err_and(|it| it.code == Code::Conflict));
     ensure!(scene.0.controller().status().await.healthy);
+    Ok(())
+}
+
+async fn left() -> Result<()> {
+    let mut scene = Scene::to_rewrite(OPEN, KEYED).await?;
+    let (old, before) = (scene.0.machines[0].image(), scene.0.ledger.applied());
+    scene.rewrite(&[RETYPE]).await?;
+    settle().await;
+    scene.put_back(old).await;
+    // Release 0.5 gave up only the batches without a copy.
+    let (table, lost) = scene.0.controller().lost("t").await?;
+    let mut loss = lost[0].loss.clone();
+    loss.singles.retain(|&(saved, _), _| before < saved);
+    loss.ttl_buckets = loss.counted_ttl_buckets();
+    loss.removed.clear();
+    scene.0.ledger.give_up(&table, vec![Loss::Batches(loss.into())]).await?;
+    settle().await;
+    for sql in ["SELECT * FROM t", "SELECT * FROM t WHERE meter = 1"] {
+        ensure!(scene.rows(sql).await? == json!([]), "{sql}");
+    }
+    ensure!(scene.rows("SELECT count(*) FROM t").await? == json!([[0]]));
+    scene.save("again", 1).await?;
+    scene.rows("INSERT INTO t VALUES (2, 5)").await?;
+    ensure!(scene.rows("SELECT count(*), sum(kwh)::INT FROM t").await? == json!([[2, 15]]));
+    let earlier = scene.0.ask("SELECT sum(kwh) FROM t", Some(before)).await?.rows;
+    ensure!(json!(earlier) == json!([[40]]));
+    Ok(())
+}
+
+async fn outlined() -> Result<()> {
+    let mut scene = Scene::to_rewrite(OUTLINED, PLAIN).await?;
+    scene.rewrite(&[RETYPE]).await?;
+    for seq in 4..60 {
+        scene.save("p", seq).await?;
+    }
+    sleep(Duration::from_secs(120)).await;
+    scene.put_back(DiskImage::default()).await;
+    scene.give_up(60, 0).await?;
+    ensure!(scene.given_up().await? == json!([[60, 60]]));
+    Ok(())
+}
+
+async fn named() -> Result<()> {
+    let scene = Scene::with(OPEN, PLAIN).await?;
+    let seeming = BatchId { producer: "sql-n0-00000000000000ff-2.0~p".into(), seq: 1 };
+    restore_row(&scene.0, "t", seeming.clone(), [9, 90]).await?;
+    for _ in 0..2 {
+        scene.rows("UPDATE t SET kwh = kwh + 1 WHERE meter IN (1, 9)").await?;
+    }
+    scene.0.intake(0).retract("t", &batch(1)).await?;
+    ensure!(scene.rows("SELECT * FROM t WHERE kwh > 10").await? == json!([[9, 92]]));
+    scene.0.intake(0).retract("t", &seeming).await?;
+    ensure!(scene.rows("SELECT count(*), max(kwh) FROM t").await? == json!([[3, 10]]));
     Ok(())
 }
 

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    BatchId, Entry, KeySet, RemovalId, Result, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone,
-    ZoneMap,
+    BatchId, Entry, KeySet, RemovalId, Result, Shard, Snapshot, Span, Table, TableId, TimeSpan,
+    Tombstone, Version, ZoneMap,
 };
 
 use super::{State, transact::too_many_deletions};
@@ -157,6 +157,21 @@ impl State {
     ) -> Option<Span> {
         let first = self.extension.moves.get(&table)?.since(after, times).next()?;
         Some(Span { after: first.first_removed.previous().max(after), through: first.last_removed })
+    }
+
+    /// Whether a batch is a client's, although its name says that a statement has moved its rows there. Release 0.5
+    /// let clients use such names. It shows in that nothing was updated or restored when the batch was saved.
+    pub(crate) fn only_seems_moved(&self, id: TableId, batch: &Entry) -> bool {
+        let at = batch.snapshot;
+        let is_restored =
+            |table: &Arc<Table>| table.history.absences.iter().any(|it| it.contains(at));
+        let mut moves =
+            self.extension.moves.get(&id).into_iter().flat_map(|it| it.since(at.previous(), None));
+        batch.batch.is_named_by_update()
+            && self.membership.version.has(Version::V13)
+            && self.moves_noted_after() < at
+            && !self.definitions.table(id).is_none_or(is_restored)
+            && !moves.any(|it| it.first_removed <= at)
     }
 
     /// The times within which those of a span's batches lay that have expired or been given up, if any have.
