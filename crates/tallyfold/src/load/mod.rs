@@ -88,7 +88,7 @@ pub struct Args {
     #[arg(long)]
     skip_expired: bool,
     /// How many batches are sent at once, unless they share a primary key or the table has a view that outlives its rows
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=MOST_JOBS as i64))]
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=MOST_JOBS as i64))]
     jobs: u8,
     #[command(flatten)]
     connect: connect::Args,

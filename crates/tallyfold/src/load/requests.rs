@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use arrow::array::RecordBatch;
-use tallyfold_client::{Client, Format, Tried, arrow_stream};
+use tallyfold_client::{Client, Format, Tried, compressed_arrow_stream};
 use tallyfold_model::{BatchId, Code};
+use tokio::task::spawn_blocking;
 
 use super::{
     Loader,
@@ -70,7 +71,8 @@ impl Loader {
         let Self { table, gateways, .. } = self;
         let name = &table.spec.name;
         let BatchId { producer, seq } = batch;
-        let body = &arrow_stream(rows)?;
+        let rows = rows.clone();
+        let body = &spawn_blocking(move || compressed_arrow_stream(&rows)).await??;
         let version = &table.condition(widest_alike(table.spec.columns.len()), has_defaults);
         let attempt = |client: &Client| {
             let client = client.with_timeout(BATCH_TIMEOUT).for_version(version);
