@@ -28,7 +28,7 @@ So a hash of each key goes to one of 1,024 buckets, which spill to a temporary f
 ## Totals
 
 "The last row is the sum of the others" also holds for 1, 2, 3. A sum therefore needs six terms, or three and four significant digits, or a label such as `Total`, or a missing name, or a time that is missing or the first row's.
-Above a batch's last row it needs a label, or both of the other signs: in a long file some row is such a sum by chance. A first or last row that alone is called `Total` or `Average` needs no sum. A short total with none of these signs is saved.
+Above a batch's last row it needs a label, or both of the other signs: in a long file some row is such a sum by chance. A first or last row that alone is called `Total` or `Average` needs no sum. A short total with none of these signs is saved. Three terms, or two and four digits, [now suffice](bugs/feeds/load-counts-a-short-total.md).
 Leaving the line out unasked was rejected, since a wrong guess would lose a reading.
 
 ## Spans

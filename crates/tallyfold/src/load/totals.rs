@@ -1,7 +1,7 @@
 //! A line of totals below or above a table, which fits its columns and would double their sums.
 //!
-//! In a small file a reading may be the sum of those above it by chance, as in 1, 2, 3. So a sum counts
-//! only if it is too long or too exact for that, or if its row is labelled or lacks what the others have.
+//! In a small file a reading may be the sum of those above it by chance, as in 1, 2, 3. So a sum of
+//! two counts only if it is too exact for that, or if its row is labelled or lacks the others' time.
 
 use anyhow::{Result, bail, ensure};
 use arrow::{
@@ -170,9 +170,9 @@ impl Totals {
         let tolerance = |it: &Sum| if it.terms >= 12 && it.is_largest { 1e-3 } else { 1e-9 };
         let exact = || sums.iter().filter(|it| it.error <= tolerance(it));
         let terms = exact().map(|it| it.terms).max().unwrap_or(0);
-        let long = || exact().filter(|it| it.terms >= 3);
-        let is_no_chance = long().filter(|it| it.is_largest).map(|it| it.terms).sum::<u64>() >= 6
-            || long().any(|it| significant_digits(it.value) >= 4);
+        let is_no_chance = exact().any(|it| {
+            it.terms >= 3 && it.is_largest || it.terms >= 2 && significant_digits(it.value) >= 4
+        });
         // To the left of its sums, a total has no name, no time, or the time at which the table begins.
         let is_odd = columns.take(sums[sums.len() - 1].column).any(|(array, above)| {
             let is_first_null =

@@ -3,7 +3,8 @@
 //! The [order] of a file's rows may show which of the two hours a time is in. The rows that show it may
 //! lie in other batches, so a file that turns out to have such a time is read a second time. Where the
 //! order shows nothing, and in a pipe, `--repeated-hour` must say it, and the rows are [counted](count)
-//! as they come. Neither way depends on where batches are cut, or on which of them are saved already.
+//! as they come. In a file, a time that the count would only guess is placed by its neighbours, or refused.
+//! Neither way depends on where batches are cut, or on which of them are saved already.
 
 mod count;
 mod order;
@@ -94,6 +95,7 @@ pub struct Reread {
 pub struct RepeatedHours {
     /// The positions of the columns of `--series`.
     series: Option<Vec<usize>>,
+    first: Option<Hour>,
     table: Arc<KnownTable>,
     file: Option<Reread>,
     found: OnceLock<Found>,
@@ -101,8 +103,9 @@ pub struct RepeatedHours {
 
 #[derive(Default)]
 struct Found {
-    /// Those that the order shows, by the column's name in lower case, and the line or row.
-    hours: BTreeMap<String, BTreeMap<u64, Hour>>,
+    /// Those that the order shows, by the column's name in lower case, and the line or row. A time that
+    /// must not be counted has none.
+    hours: BTreeMap<String, BTreeMap<u64, Option<Hour>>>,
     /// The columns whose series the primary key does not name after all.
     unnamed: BTreeSet<String>,
     /// Why the file could not be read to its end.
@@ -128,7 +131,7 @@ impl RepeatedHours {
         };
         let names = args.series.as_ref().map(|it| it.iter().filter(|name| !name.is_empty()));
         let series = names.map(|it| it.map(position).collect()).transpose()?;
-        Ok(Self { series, table, file, found: OnceLock::new() })
+        Ok(Self { series, first: args.repeated_hour, table, file, found: OnceLock::new() })
     }
 
     pub fn hour_at(&self, piece: &Piece, place: u64, name: &str, zone: &TimeZone) -> Result<Hour> {
@@ -136,11 +139,14 @@ impl RepeatedHours {
             self.found.get_or_init(|| self.find(&piece.dialect, zone));
         let name = name.to_lowercase();
         let why = match (hours.get(&name).and_then(|it| it.get(&place)), &piece.turn, failure) {
-            (Some(hour), ..) => return Ok(*hour),
+            (Some(Some(hour)), ..) => return Ok(*hour),
+            (Some(None), _, None) => bail!(
+                "its series has it once, and the rows' order does not show which is meant, so {WRITE_OFFSET}"
+            ),
             (_, Some(_), _) if unnamed.contains(&name) => {
                 bail!("the primary key shows no series. {NAME_SERIES}, or {WRITE_OFFSET}")
             }
-            (_, Some(turn), _) => return turn.hour_at(self, place, name),
+            (None, Some(turn), _) => return turn.hour_at(self, place, name),
             (.., Some(failure)) => bail!("the rows that would settle it are unsound: {failure:#}"),
             _ if self.file.is_none() => "a pipe cannot be read ahead to see which is meant",
             _ => "the rows' order does not show which is meant",
@@ -160,8 +166,11 @@ impl RepeatedHours {
             let is_unnamed =
                 night.has_known_series && self.series.is_none() && night.has_only_lone_rows();
             found.unnamed.extend(is_unnamed.then(|| column.clone()));
-            let times = night.times.iter().zip(night.hours()).filter(|(it, _)| it.is_repeated);
-            let placed = times.filter_map(|(time, hour)| Some((time.place, hour?)));
+            let first = self.first.filter(|_| night.has_known_series);
+            let lone = first.into_iter().flat_map(|it| night.lone_times(it));
+            let settled = night.hours().into_iter().enumerate().filter(|it| it.1.is_some());
+            let placed = lone.chain(settled).filter(|&(at, _)| night.times[at].is_repeated);
+            let placed = placed.map(|(at, hour)| (night.times[at].place, hour));
             found.hours.entry(column).or_default().extend(placed);
         }
         found
@@ -201,6 +210,7 @@ impl RepeatedHours {
         let mut change = Change { holds_for: 0..0, at_micros: 0, shift_micros: 0 };
         for (column, name, times) in reading.times() {
             let (series, labels) = (self.series_of(column), self.labels());
+            let may_share = self.series.is_none() && self.key_time().is_some_and(|it| it != column);
             for (nth, micros) in times {
                 if !change.holds_for.contains(&micros) {
                     change = Change::next_to(micros, zone);
@@ -211,6 +221,7 @@ impl RepeatedHours {
                 }
                 let night = nights.entry((name.clone(), at_micros)).or_default();
                 (night.shift_micros, night.has_known_series) = (shift_micros, series.is_some());
+                night.may_share = may_share;
                 night.times.push(reading.time(nth, micros, &name, series.as_deref())?);
                 night.labels.resize(labels.len(), Vec::new());
                 for (hashes, &label) in night.labels.iter_mut().zip(&labels) {

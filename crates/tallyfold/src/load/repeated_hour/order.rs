@@ -33,6 +33,8 @@ pub struct Night {
     pub shift_micros: i64,
     pub times: Vec<Time>,
     pub has_known_series: bool,
+    /// Whether rows of one series may have one instant, as they may a time of receipt.
+    pub may_share: bool,
     /// For each column that may name a series, a hash of its value beside each time.
     pub labels: Vec<Vec<u64>>,
 }
@@ -93,6 +95,39 @@ impl Night {
             && self.times.iter().any(|it| it.micros != self.times[0].micros)
     }
 
+    /// The positions of the times that a count from the `first` hour would only guess: the night has both hours,
+    /// and their series has them once and never turns back. Each has an hour if the order of all rows leaves it one.
+    pub fn lone_times(&self, first: Hour) -> Vec<(usize, Option<Hour>)> {
+        let (mut latest, mut turned, mut lone) = (HashMap::new(), HashSet::new(), HashMap::new());
+        // The other hour begins no sooner than at one position, and no later than at the other.
+        let (mut soonest, mut last) = (0, usize::MAX);
+        for (at, time) in self.times.iter().enumerate().filter(|it| it.1.is_repeated) {
+            let before = latest.insert(time.series, time.micros).unwrap_or(time.micros);
+            turned.extend((first.step(before, time.micros) < 0).then_some(time.series));
+            match lone.remove(&(time.series, time.micros)) {
+                Some(twin) if !self.may_share => {
+                    (soonest, last) = (soonest.max(twin + 1), last.min(at));
+                }
+                _ => _ = lone.insert((time.series, time.micros), at),
+            }
+        }
+        let has_both_hours = soonest > 0 || !turned.is_empty();
+        lone.retain(|(series, _), _| has_both_hours && !turned.contains(series));
+        for at in 1..self.times.len() {
+            let goes_back =
+                |from, to| first.step(self.instant(at - 1, from), self.instant(at, to)) < 0;
+            let (other, stays_back) = (first.other(), goes_back(first, first.other()));
+            soonest =
+                soonest.max(if goes_back(other, other) { at + usize::from(stays_back) } else { 0 });
+            last = last.min(if goes_back(first, first) { at } else { last });
+        }
+        let hour =
+            |at| [(at < soonest, first), (last <= at, first.other())].into_iter().find(|it| it.0);
+        lone.into_values()
+            .map(|at| (at, hour(at).filter(|_| soonest <= last).map(|it| it.1)))
+            .collect()
+    }
+
     /// The hour with which a `run` of repeated times among some rows begins, and how many are in it.
     fn reading(&self, rows: &[usize], run: &[usize], group: Group) -> Option<(Hour, usize)> {
         let clocks = Vec::from_iter(run.iter().map(|&at| self.times[at].micros));
@@ -142,10 +177,10 @@ impl Night {
 mod tests {
     use super::*;
 
-    /// `E`, `L` or `?` for each repeated time among rows such as `a145`, which is 01:45 of meter `a`.
-    fn read(rows: &str, has_known_series: bool) -> String {
+    /// That of rows such as `a145`, which is 01:45 of meter `a`.
+    fn night(rows: &str, has_known_series: bool) -> Night {
         let labels = vec![vec![]];
-        let mut night = Night { shift_micros: 60, has_known_series, labels, times: vec![] };
+        let mut night = Night { shift_micros: 60, has_known_series, labels, ..Night::default() };
         for (place, word) in (0..).zip(rows.split(' ')) {
             let (series, clock) = (word.as_bytes()[0].into(), word[1..].parse::<i64>().unwrap());
             let micros = clock / 100 * 60 + clock % 100 + if clock >= 300 { 60 } else { 0 };
@@ -153,11 +188,36 @@ mod tests {
             let series = if has_known_series { series } else { 0 };
             night.times.push(Time { place, micros, is_repeated: clock / 100 == 2, series });
         }
+        night
+    }
+
+    fn letter(hour: Option<Hour>) -> char {
+        hour.map_or('?', |it| if it == Earlier { 'E' } else { 'L' })
+    }
+
+    /// A letter for each repeated time.
+    fn read(rows: &str, has_known_series: bool) -> String {
+        let night = night(rows, has_known_series);
         let hours = night.hours().into_iter().zip(&night.times);
-        let repeated = hours.filter(|(_, time)| time.is_repeated);
-        repeated
-            .map(|(hour, _)| hour.map_or('?', |it| if it == Earlier { 'E' } else { 'L' }))
-            .collect()
+        hours.filter(|(_, time)| time.is_repeated).map(|(hour, _)| letter(hour)).collect()
+    }
+
+    #[test]
+    fn a_lone_time_has_the_hour_of_its_neighbours_or_none() {
+        for (rows, hours) in [
+            ("a100 a200 a200 b200", "L"),
+            ("a100 b100 a200 b200 b200 a300 b300", "E"),
+            ("a200 b200 a230 b230 a200 a230", "EE"),
+            ("a200 b200 a200", "?"),
+            ("a100 a200 a200 a300 b100 b200 b300", "?"),
+            ("a200 a200 b200 b200 c200", "?"),
+            ("a200 a200 a215 a230 a230", "?"),
+            ("a100 a200 a300 b100 b200 b300", ""),
+        ] {
+            let mut lone = night(rows, true).lone_times(Earlier);
+            lone.sort_by_key(|it| it.0);
+            assert_eq!(String::from_iter(lone.iter().map(|it| letter(it.1))), hours, "{rows}");
+        }
     }
 
     #[test]

@@ -108,14 +108,16 @@ async fn a_night_with_gaps_is_refused_until_the_flags_settle_it() {
     let rows = night(readings);
     let numbered = rows.lines().skip(1).zip(1..).map(|(row, n)| format!("{row},{n}\n"));
     let file = format!("meter,ts,truth,n\n{}", String::from_iter(numbered));
+    let exact = file.replacen("\n1,2025-10-26T02:00:00", "\n1,2025-10-26T02:00:00+02:00", 1);
     for (key, flags) in [(", PRIMARY KEY (meter, ts)", 2), (", PRIMARY KEY (n, ts)", 3), ("", 3)] {
         new_table(&cluster, &format!(", n INT{key}")).await;
         let all = [ZONE, EARLIER, "--series=meter"];
         for given in 1..flags {
             let next = all[given].split('=').next().unwrap();
-            says(load(&cluster, "a", file.as_bytes(), &all[..given]).unwrap_err(), next);
+            says(load(&cluster, "a", exact.as_bytes(), &all[..given]).unwrap_err(), next);
         }
-        load(&cluster, "a", file.as_bytes(), &all[..flags]).unwrap();
+        says(load(&cluster, "a", file.as_bytes(), &all[..flags]).unwrap_err(), "has it once");
+        load(&cluster, "a", exact.as_bytes(), &all[..flags]).unwrap();
         has_only_true_times(&cluster, 35).await;
     }
 }
@@ -217,7 +219,7 @@ async fn a_total_is_not_saved_as_a_reading() {
         "a,5\nb,5\n",
         "spring,1\nwinter,2\nsummer,3\n",
         "a,0\nb,0\nc,0\n",
-        "a,1\nb,1\nc,2\nd,4\n",
+        "a,1\nb,1\nc,2\nd,5\n",
         "total,1\ntotal,2\ntotal,3",
     ] {
         assert_eq!(rows(ordinary, &[]).await, Ok(ordinary.lines().count()));
@@ -227,6 +229,8 @@ async fn a_total_is_not_saved_as_a_reading() {
         "a,1\nb,2\nTotal,3\n\n",
         "a,9\nb,-2\nTotal,7",
         "a,1\nb,2\nc,4\n,7\n",
+        "a,1\nb,1\nc,2\nd,4\n",
+        "a,10.25\nb,2.5\nBoth,12.75\n",
         "a,10.25\nb,2.5\nc,4\nd,16.75\n",
         &long,
     ] {
