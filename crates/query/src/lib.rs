@@ -66,7 +66,8 @@ pub use worker::{AggregationBypass, ScanConfig, SummaryConfig, Worker};
 /// The limits that a node's queries run under.
 #[derive(Clone, Debug)]
 pub struct QueryConfig {
-    /// The most partials that one node is sent for one query. At least 2.
+    /// The most partials that one node is sent for one query. At least 2. A merger carries its share's bytes
+    /// once more, and one node can take all that is not [shuffled](Self::gather_bytes), so it is best wide.
     pub fan_in: usize,
     /// The most lookups that a gateway runs at once, the most other queries, and the most tasks that a worker does.
     pub most_running: usize,
@@ -106,7 +107,7 @@ impl QueryConfig {
         let use_bytes = limit_of_a_use(memory_bytes);
         let groups_bytes = 3 * use_bytes;
         Self {
-            fan_in: 64,
+            fan_in: 256,
             most_running: 256,
             groups_budget_bytes: groups_bytes,
             gather_bytes: groups_bytes / 2,

@@ -16,7 +16,7 @@ use crate::{
     messages::{MergeSlice, Merged, Probe, Pull, Pulled},
     plan::Plan,
     tree::Tree,
-    tuning::shuffle::{BRIEF_BYTES, PULL_AGAIN_AFTER, SLICES_PER_RUN},
+    tuning::shuffle::{BRIEF_BYTES, PULL_AGAIN_AFTER, PULLS_AT_ONCE, SLICES_PER_RUN},
 };
 
 impl Tree {
@@ -67,7 +67,7 @@ impl Tree {
                 ([holder], Pull { ticket: *ticket, partition, slice: slice.clone() });
             until_answered(|| hedger.call(&from, &pull, Probe(None))).await
         };
-        let pulls = stream::iter(0..sources.len()).map(pull).buffered(self.config.fan_in);
+        let pulls = stream::iter(0..sources.len()).map(pull).buffered(PULLS_AT_ONCE);
         let mut pulled = Vec::new();
         for (outcome, (partition, ..)) in pulls.collect::<Vec<_>>().await.into_iter().zip(sources) {
             match outcome {

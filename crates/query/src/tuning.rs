@@ -266,6 +266,8 @@ pub mod shuffle {
     pub const VALUE_BYTES: usize = 16;
     /// Work on less memory than this is brief, and would spend far longer waiting at a low priority.
     pub const BRIEF_BYTES: usize = 1 << 20;
+    /// A merger pulls a slice from so many sources at a time.
+    pub const PULLS_AT_ONCE: usize = 64;
     /// A pull that has no reply after this long may have been lost, though its holder answers probes.
     pub const PULL_AGAIN_AFTER: Duration = Duration::from_secs(4);
     /// A table becomes a run at so many times `slice_bytes`. Larger runs are fewer, and each slice must
