@@ -19,7 +19,7 @@ use crate::{
     error::OrModelError,
     fold::{
         CellTypes, Cells, Grouping, GroupingSets, Order, Pass, RowLayout, RowLimit, Selection,
-        batch_of, best, condition, expression,
+        batch_of, best, condition, expression, identifying_column,
     },
     pushdown::GroupPushdown,
     region::{Region, window},
@@ -234,6 +234,12 @@ impl Plan {
             Target::Stream(stream) => Some(stream),
             Target::Groups(_) | Target::Rows(_) => None,
         }
+    }
+
+    /// Whether one of its keys is a column that could name something, such as a meter.
+    pub fn groups_by(&self, column: usize) -> bool {
+        let mut keys = self.groups().into_iter().flat_map(|groups| &groups.grouping.keys);
+        keys.any(|key| identifying_column(key, &self.table.spec) == Some(column))
     }
 
     /// Whether it has an exact distinct count.

@@ -49,6 +49,7 @@ mod summary;
 mod value;
 mod wire;
 
+pub use distinct::SampleRate;
 pub use narrowing::Thinning;
 pub use numeric::{Moment, Numeric, Rounding};
 pub use seed::{draw_seed, hash_seed, set_hash_seed};

@@ -11,7 +11,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 
 use crate::{
-    Kind, Remainder, Statistic,
+    Kind, Remainder, SampleRate, Statistic,
     value::{Input, Raw},
 };
 
@@ -51,6 +51,16 @@ pub trait Summary: Default + Clone + Send + Sync + 'static {
 
     /// May forget what a merge with a [coarse](Self::is_coarse) state would.
     fn coarsen(&mut self) {}
+
+    /// Forgets the values that are not in a [sample](crate::SampleRate). Only a distinct sketch is asked to.
+    fn keep_sample(&mut self, _rate: SampleRate) {
+        unreachable!("this state cannot be sampled");
+    }
+
+    /// How many distinct values there are, judged by only those in a sample.
+    fn count_by_sample(&self, _rate: SampleRate) -> u64 {
+        0
+    }
 
     /// The memory that it owns. Asked around every change, so it must not walk over values.
     fn heap_bytes(&self) -> usize {

@@ -21,6 +21,7 @@ use crate::{
 
 pub const STORIES: &[(&str, Story)] = &[
     ("a_meter_roams_between_two_askings", || a_meter_roams().boxed_local()),
+    ("few_strays_travel_as_a_sample_until_all_are_needed", || sampled_strays().boxed_local()),
     ("a_district_spreads_after_it_was_finished_locally", || a_district_spreads().boxed_local()),
     ("a_late_batch_lands_in_a_cached_hour", || a_late_batch().boxed_local()),
     ("mergers_and_replicas_die_between_waves", || holders_die().boxed_local()),
@@ -227,6 +228,44 @@ async fn a_meter_roams() -> Result<()> {
             plan.contains("counts of meter, but for") && !plan.contains("but for 0 "),
             "{plan}"
         );
+    }
+    Ok(())
+}
+
+async fn sampled_strays() -> Result<()> {
+    for setup in [&FLAT, &DEEP] {
+        let mut grid = Grid::start(setup).await?;
+        let homes = grid.cluster.partitions_of("t").await?;
+        let collectors = homes.iter().map(|((name, _), home)| (home, name[1..].parse().unwrap()));
+        let collectors: Vec<u64> = BTreeMap::from_iter(collectors).into_values().collect();
+        let mut save = async |partition: usize, meters: std::ops::Range<u64>| {
+            let collector = collectors[partition];
+            let first = readings(collector, 9, 0)[0];
+            let reading = |nth| Reading { meter: 50_000_000 + nth * 997, ..first };
+            grid.save(collector, meters.flat_map(|nth| [reading(nth); 4]).collect()).await?;
+            let mut all = Vec::new();
+            for cache in [true, false] {
+                let sql = "SELECT approx_count_distinct(meter) FROM t WHERE wh % 2 < 2 \
+                           AND ts >= '2026-12-31 09:00'";
+                let moved = || grid.cluster.wires.traffic().bytes_for(Purpose::Query);
+                let before = moved();
+                let query = QueryRequest { cache, ..QueryRequest::new(sql) };
+                let count: u64 = text(&grid.cluster.put_at(0, query).await?.rows[0][0]).parse()?;
+                all.push((count, moved() - before));
+            }
+            anyhow::Ok([all[0], all[1]])
+        };
+        save(0, 0..40_000).await?;
+        save(1, 38_800..80_000).await?;
+        save(0, 0..1).await?;
+        let [(refreshed, _), (sampled, bytes)] = save(1, 79_999..80_000).await?;
+        ensure!(refreshed.abs_diff(80_000) < 30, "a refresh counts {refreshed}");
+        ensure!(sampled.abs_diff(80_000) < 800 && bytes < 1500, "{sampled} in {bytes} B");
+
+        // Others now bring the group so many strays that the first two's samples would blur it.
+        save(2, 100_000..130_000).await?;
+        let [(refreshed, _), (first, _)] = save(3, 100_000..130_000).await?;
+        ensure!(first == refreshed && first.abs_diff(110_000) < 800, "{first}, {refreshed}");
     }
     Ok(())
 }

@@ -7,6 +7,7 @@
 //! 3. If any held values that a directory had not seen, take a directory refresh, and go back to 2.
 //!    If any failed on a value, take a directory refresh of all, and go back to 2 once.
 //! 4. If removed rows could not be subtracted from some groups, gather just those again.
+//!    If the samples of strays that some have sent are too sparse, ask those for all their strays.
 //!
 //! It begins again from nothing only if the removed rows cannot be read, as after a `TRUNCATE`.
 
@@ -32,7 +33,6 @@ use super::{
     survivors::Survivors,
 };
 use crate::{
-    fold::identifying_column,
     group_filter::tests_for_groups,
     messages::{Piece, Privacy, RowWatermark, Task, Wording},
     partial::{Changes, Partial},
@@ -79,6 +79,8 @@ pub struct Gathering {
     expected: Coverage,
     /// Whether all that was taken from the partial before is void.
     is_anew: bool,
+    /// Whether the partitions that have sent a sample of their strays must send the rest.
+    needs_all_strays: bool,
     /// The newest snapshot that it has been taken towards.
     pub furthest: Snapshot,
     /// The earliest time in any of its extensions so far. Its directories must reach back to that.
@@ -98,6 +100,7 @@ impl Gathering {
             notes: BTreeMap::new(),
             expected: Coverage::default(),
             is_anew: true,
+            needs_all_strays: false,
             furthest: Snapshot::EMPTY,
             extended_to: None,
         })
@@ -179,7 +182,9 @@ impl Gathering {
             {
                 continue;
             }
-            if self.partial().void_keys()?.is_none() {
+            self.needs_all_strays = self.held.values().any(|it| it.has_sampled)
+                && self.partial().has_too_sparse_a_sample();
+            if !self.needs_all_strays && self.partial().void_keys()?.is_none() {
                 let whole = scope.asked.iter().map(|it| (it.partition, Span::through(it.changed)));
                 self.expected =
                     Coverage::try_from(whole.collect::<Vec<_>>()).map_err(Error::from)?;
@@ -211,7 +216,7 @@ impl Gathering {
 
     fn begin_again(&mut self, gateway: &Shared) -> Result<()> {
         self.partial = Some(gateway.tree.empty_partial(&self.plan)?);
-        self.is_anew = true;
+        (self.is_anew, self.needs_all_strays) = (true, false);
         self.held.clear();
         self.notes.clear();
         Ok(())
@@ -252,7 +257,7 @@ impl Gathering {
             true => None,
             false => self.pass_over_idle(gateway, pieces, !extensions.is_empty())?,
         };
-        let pieces = match lacking {
+        let mut pieces = match lacking {
             Some(pieces) => pieces,
             None => self.begin_again(gateway).map(|()| scope.pieces(&self.held))?,
         };
@@ -269,6 +274,12 @@ impl Gathering {
             let Some(void) = self.partial().void_keys()? else { return Ok(Vec::new()) };
             return self.gather_again(fanout, scope, void).await;
         }
+        // A worker does not remember its sample, so a delta must bring all its strays.
+        for piece in pieces.iter_mut().filter(|it| self.has_sampled(it.partition)) {
+            let listings = scope.directories.iter().zip(&mut piece.listings);
+            let counted = listings.filter(|(it, _)| !self.plan.groups_by(it.subject.column));
+            counted.for_each(|(_, listing)| listing.strays_before = 0);
+        }
         let fragment = match (&self.focus, self.number) {
             (Some(focus), _) => Wording::Focused(self.plan.encoded.clone(), focus.clone()),
             (None, Some(number)) if !self.held.is_empty() => Wording::Numbered(number),
@@ -280,7 +291,7 @@ impl Gathering {
             return self.begin_again(gateway).map(|()| unreached);
         }
         let partial = self.partial.take().expect(HAS_FAILED);
-        let is_brief = news.is_brief();
+        let (is_brief, samplers) = (news.is_brief(), news.samplers());
         let partial = tree.host.compute_unless(is_brief, move || partial.merge(news)).await?;
         partial.charge(&tree.memory.grant())?;
         self.partial = Some(partial);
@@ -290,6 +301,7 @@ impl Gathering {
         {
             let held = self.hold(piece);
             held.is_unregistered = unregistered.contains(&piece.partition);
+            held.has_sampled = samplers.contains(&piece.partition);
             held.has_rows |= !empty.contains(&piece.partition);
             held.folds = held.folds.wrapping_add(1);
             self.notes.insert(piece.partition, notes.remove(&piece.partition).unwrap_or_default());
@@ -372,14 +384,11 @@ impl Gathering {
         {
             return false;
         }
-        let keys = self.plan.groups().into_iter().flat_map(|groups| &groups.grouping.keys);
-        let columns: Vec<_> =
-            keys.filter_map(|key| identifying_column(key, &self.plan.table.spec)).collect();
         let mut listings =
             pieces.iter().flat_map(|piece| scope.directories.iter().zip(&piece.listings));
         listings.any(|(directory, it)| {
             it.strays != it.strays_before
-                && (self.focus.is_some() || columns.contains(&directory.subject.column))
+                && (self.focus.is_some() || self.plan.groups_by(directory.subject.column))
         })
     }
 
@@ -398,6 +407,7 @@ impl Gathering {
                 continue;
             }
             let is_asked_anyway = wants_notes && !self.notes.contains_key(&piece.partition)
+                || self.needs_all_strays && self.has_sampled(piece.partition)
                 || piece.listings.iter().any(|it| it.strays != it.strays_before);
             let most_batches = if is_asked_anyway { 0 } else { MOST_BATCHES_LOOKED_AT };
             let shard = Shard { table: self.plan.table.id, partition: piece.partition };
@@ -412,6 +422,10 @@ impl Gathering {
             }
         }
         Ok(Some(asked))
+    }
+
+    fn has_sampled(&self, partition: PartitionId) -> bool {
+        self.held.get(&partition).is_some_and(|held| held.has_sampled)
     }
 
     fn hold(&mut self, piece: &Piece) -> &mut Held {

@@ -28,6 +28,8 @@ pub struct Held {
     /// The version of each directory's strays that it was made with.
     pub strays: Vec<u32>,
     pub is_unregistered: bool,
+    /// Whether it has sent only a sample of some group's strays.
+    pub has_sampled: bool,
     /// Whether it may have sent any row.
     pub has_rows: bool,
     /// How often the partition has been asked.

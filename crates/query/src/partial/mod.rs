@@ -10,16 +10,16 @@ mod open;
 mod removals;
 mod subsets;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Code, Coverage, Error, Result};
+use tallyfold_model::{Code, Coverage, Error, PartitionId, Result};
 
 use self::open::OpenGroups;
 pub use self::{
-    open::{Outgoing, Tally},
+    open::{Counted, Outgoing, Tally},
     removals::{Changes, Removals},
     subsets::Subsets,
 };
@@ -248,6 +248,19 @@ impl Partial {
             Body::Groups { open, .. } => open.void_keys(),
             Body::Rows(_) => Ok(None),
         }
+    }
+
+    /// The partitions that have sent only a sample of some group's strays.
+    pub fn samplers(&self) -> BTreeSet<PartitionId> {
+        match &self.body {
+            Body::Groups { open, .. } => open.samplers(),
+            Body::Rows(_) => BTreeSet::new(),
+        }
+    }
+
+    /// Whether the [samplers](Self::samplers) must send all their strays before any group can be finished.
+    pub fn has_too_sparse_a_sample(&self) -> bool {
+        matches!(&self.body, Body::Groups { open, .. } if open.has_too_sparse_a_sample())
     }
 
     /// Replaces the void groups by those of a partial of the same batches.

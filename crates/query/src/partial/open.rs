@@ -2,8 +2,9 @@
 //!
 //! Their distinct counts come in two parts where a directory allows. Values that only one partition
 //! holds are counted there, and the counts add. Only the strays go into a set or a sketch.
+//! Where they are few beside the others, a first fold puts only a [sample](SampleRate) of them into a sketch.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array, RecordBatch},
@@ -12,7 +13,7 @@ use arrow::{
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::job::spread;
 use tallyfold_model::{Error, PartitionId, Result};
-use tallyfold_summary::States;
+use tallyfold_summary::{SampleRate, States};
 
 use super::{Removals, Subsets};
 use crate::{
@@ -27,6 +28,8 @@ use crate::{
 const FLAG_BITS: u32 = 2;
 const HAS_ROWS: usize = 1;
 const HAS_SUBSETS: usize = 2;
+/// Tallies begin with a byte that says whether there are any, or else with this.
+const TALLIES_WITH_RATES: u8 = 2;
 /// So many groups or more are written in pieces, which both ends can code on several cores.
 const PIECES_FROM_GROUPS: usize = 4096;
 /// The states of a piece take about this much memory, unless that would make too many. Each piece
@@ -36,7 +39,18 @@ const MOST_PIECES: usize = 8;
 
 /// How many private values each partition has in one group. A partition's new count replaces its
 /// old one, since a value that was private may have become a stray.
-pub type Tally = Vec<(PartitionId, u64)>;
+pub type Tally = Vec<Counted>;
+
+/// One partition's share of a [`Tally`].
+#[derive(Clone, Copy)]
+pub struct Counted {
+    pub partition: PartitionId,
+    pub private: u64,
+    /// Which of its strays it has put into the group's state. A partial rate needs version 13.
+    pub strays: SampleRate,
+    /// About how many strays that has left out.
+    pub unsent: u64,
+}
 
 /// Some open groups, in the order in which they are sent.
 pub struct Outgoing {
@@ -325,11 +339,32 @@ impl OpenGroups {
                 ours.resize(self.cells.keys().len(), Tally::new());
             }
             for (&group, tally) in groups.iter().zip(theirs) {
-                ours[group].retain(|(old, _)| tally.iter().all(|(new, _)| new != old));
+                ours[group].retain(|old| tally.iter().all(|new| new.partition != old.partition));
                 ours[group].extend(tally);
             }
         }
         self.changed.extend(groups);
+    }
+
+    /// The partitions that have sent only a sample of some group's strays.
+    pub fn samplers(&self) -> BTreeSet<PartitionId> {
+        let all = self.tallies.iter().flatten().flatten();
+        all.filter(|it| it.strays.is_partial()).map(|it| it.partition).collect()
+    }
+
+    /// Whether some count would break its bound. A partition chooses its sample by its own share of a
+    /// group, and the others may have far more strays. This does not go by the sample, whose chance would
+    /// now and then cost a query a second scan.
+    pub fn has_too_sparse_a_sample(&self) -> bool {
+        let is_too_sparse = |states: &StateColumn, (group, tally): (usize, &Tally)| {
+            sparsest_rate(tally).is_some_and(|rate| {
+                let sent = states.summaries().count_by_sample(group, SampleRate::default());
+                let strays = tally.iter().fold(sent, |sum, it| sum.saturating_add(it.unsent));
+                !rate.will_do(strays, sent.saturating_add(private_values(tally)))
+            })
+        };
+        let mut columns = self.cells.states().iter().zip(&self.tallies);
+        columns.any(|(states, all)| all.iter().enumerate().any(|it| is_too_sparse(states, it)))
     }
 
     /// All the groups, to be sent on up the tree.
@@ -364,14 +399,15 @@ impl OpenGroups {
     fn finish(&self, groups: Vec<usize>) -> Result<RecordBatch> {
         let mut columns = self.cells.keys().columns(&groups)?;
         for (statistic, state) in &self.plan.grouping.statistics {
-            let mut column = self.cells.states()[*state].summaries().finish(statistic, &groups)?;
+            let states = self.cells.states()[*state].summaries();
+            let mut column = states.finish(statistic, &groups)?;
             if let Some(strays) = column.as_primitive_opt::<Int64Type>()
                 && let tallies @ [_, ..] = &self.tallies[*state][..]
             {
                 let total = |(&group, &strays): (&usize, &i64)| {
-                    tallies[group]
-                        .iter()
-                        .fold(strays, |sum, &(_, n)| sum.saturating_add_unsigned(n))
+                    let by_sample = |rate| states.count_by_sample(group, rate) as i64;
+                    let strays = sparsest_rate(&tallies[group]).map_or(strays, by_sample);
+                    strays.saturating_add_unsigned(private_values(&tallies[group]))
                 };
                 column = Arc::new(Int64Array::from_iter_values(
                     groups.iter().zip(strays.values()).map(total),
@@ -383,23 +419,46 @@ impl OpenGroups {
     }
 }
 
+/// `None` if all of a group's strays have come.
+fn sparsest_rate(tally: &Tally) -> Option<SampleRate> {
+    tally.iter().map(|it| it.strays).max().filter(|it| it.is_partial())
+}
+
+fn private_values(tally: &Tally) -> u64 {
+    tally.iter().fold(0, |sum, it| sum.saturating_add(it.private))
+}
+
 fn write_tallies(tallies: &[Tally], out: &mut Writer) {
-    out.u8(u8::from(!tallies.is_empty()));
     let counts = || tallies.iter().flatten();
+    let has_samples = counts().any(|it| it.strays.is_partial());
+    out.u8(if has_samples { TALLIES_WITH_RATES } else { u8::from(!tallies.is_empty()) });
     out.ints(&tallies.iter().map(|tally| tally.len() as i64).collect::<Vec<_>>());
-    out.ints(&counts().map(|(partition, _)| partition.0.into()).collect::<Vec<_>>());
-    out.ints(&counts().map(|&(_, count)| count as i64).collect::<Vec<_>>());
+    out.ints(&counts().map(|it| it.partition.0.into()).collect::<Vec<_>>());
+    out.ints(&counts().map(|it| it.private as i64).collect::<Vec<_>>());
+    if has_samples {
+        out.ints(&counts().map(|it| it.strays.halvings()).collect::<Vec<_>>());
+        out.ints(&counts().map(|it| it.unsent as i64).collect::<Vec<_>>());
+    }
 }
 
 fn read_tallies(groups: usize, input: &mut Reader) -> Result<Vec<Tally>> {
-    let lengths = match input.u8()? {
-        0 => return Ok(Vec::new()),
-        _ => input.ints(groups)?,
-    };
+    let form = input.u8()?;
+    if form == 0 {
+        return Ok(Vec::new());
+    }
+    let (lengths, malformed) = (input.ints(groups)?, || Error::corrupt("a tally is malformed"));
     let total =
         lengths.iter().try_fold(0usize, |sum, &length| sum.checked_add(length.try_into().ok()?));
-    let total = total.ok_or_else(|| Error::corrupt("a tally has an impossible length"))?;
-    let partitions = input.ints(total)?.into_iter().map(|number| PartitionId(number as u32));
-    let mut counts = partitions.zip(input.ints(total)?.into_iter().map(|count| count as u64));
-    Ok(lengths.iter().map(|&length| counts.by_ref().take(length as usize).collect()).collect())
+    let total = total.ok_or_else(malformed)?;
+    let (partitions, counts) = (input.ints(total)?, input.ints(total)?);
+    let mut column =
+        || if form == TALLIES_WITH_RATES { input.ints(total) } else { Ok(vec![0; total]) };
+    let (halvings, unsent) = (column()?, column()?);
+    let counted = |at: usize| {
+        let strays = SampleRate::of_halvings(halvings[at]).ok_or_else(malformed)?;
+        let (partition, private) = (PartitionId(partitions[at] as u32), counts[at] as u64);
+        Ok(Counted { partition, private, strays, unsent: unsent[at] as u64 })
+    };
+    let mut all = (0..total).map(counted);
+    lengths.iter().map(|&length| all.by_ref().take(length as usize).collect()).collect()
 }

@@ -7,25 +7,26 @@
 //! | opened | that has only just become so | the states of all its rows |
 //!
 //! An open group's distinct count is sent as the number of its private values, and the strays among
-//! them. Its quantiles are sent as a sample, and its sets without what the caller has, or as the subsets that they share: see `venn`. And a group of either sort is sent as its rows
+//! them or a sample of those. Its quantiles are sent as a sample, and its sets without what the caller has, or as the subsets that they share: see `venn`. And a group of either sort is sent as its rows
 //! if they are smaller: see `aggregation_bypass`.
 
-use std::cmp::min_by_key;
+use std::{cmp::min_by_key, sync::Arc};
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use tallyfold_codec::Writer;
 use tallyfold_model::{PartitionId, Result};
-use tallyfold_summary::{Kind, States};
+use tallyfold_summary::{Kind, SampleRate, States};
 
 use super::{
-    AggregationBypass, aggregation_bypass::Trials, folder::Folder, known::Known, venn::take_subsets,
+    AggregationBypass, aggregation_bypass::Trials, dictionary::KeyDictionary, folder::Folder,
+    known::Known, venn::take_subsets,
 };
 use crate::{
     fold::{CellTypes, Cells, Keys, Members, StateColumn},
     memory::Allowance,
-    partial::{Outgoing, Subsets, Tally, encode_groups, encode_no_groups, finished},
+    partial::{Counted, Outgoing, Subsets, Tally, encode_groups, encode_no_groups, finished},
     tuning::worker::TRIAL_ROWS,
 };
 
@@ -133,9 +134,7 @@ impl Export {
         let with_rows = news.keys().len();
         // A value that has become a stray was counted as private, in every group that has it.
         for (state, strays, used) in &self.known.counts {
-            let dictionary =
-                self.folder.dictionaries[*state].as_ref().expect("a tally has a dictionary");
-            let fresh = strays.numbers_since(*used, dictionary)?;
+            let fresh = strays.numbers_since(*used, self.tallied(*state))?;
             let (members, groups) = (members(whole, *state), 0..whole.keys().len());
             let hit = groups.take_while(|_| !fresh.is_empty());
             let hit: Vec<usize> =
@@ -265,10 +264,17 @@ impl Export {
         most_rows: u32,
         revise: Option<Revise>,
     ) -> Result<Bytes> {
-        // A value that came in a row would be counted again by the tally that a later delta sends.
-        let most_open_rows = if self.known.counts.is_empty() { most_rows } else { 0 };
+        // A private value that came in a row would be counted again by the tally that a later delta sends.
+        let mut counts = Vec::new();
+        for (state, strays, _) in self.known.counts.iter().filter(|_| most_rows > 0) {
+            counts.push((members(news, *state), strays.numbers(self.tallied(*state))?));
+        }
+        let may_pass = |group| {
+            news.is_small(group, most_rows)
+                && counts.iter().all(|(members, strays)| members.of(group).is_subset(strays))
+        };
         let (passed, folded): (Vec<_>, Vec<_>) =
-            (0..open.len()).partition(|&at| news.is_small(open[at], most_open_rows));
+            (0..open.len()).partition(|&at| may_pass(open[at]));
         let rows = news.rows_of(&picked(open, &passed))?;
         let (open, in_whole) = (picked(open, &folded), picked(in_whole, &folded));
         let keys = news.keys().columns(&open)?;
@@ -288,6 +294,10 @@ impl Export {
             finished::write(&self.folder.plan, whole, done, most_rows, self.partition, out)
         });
         encode_groups(&outgoing, done.transpose()?.as_slice())
+    }
+
+    fn tallied(&self, state: usize) -> &Arc<KeyDictionary> {
+        self.folder.dictionaries[state].as_ref().expect("a tally has a dictionary")
     }
 
     /// If there is a list of `subsets`, some of the groups' values may be added to that instead.
@@ -313,18 +323,35 @@ impl Export {
             let new = members(news, state).of(group);
             strays.as_ref().map_or_else(|| new.clone(), |strays| new & &**strays)
         }));
-        if let Some(subsets) = subsets {
-            subsets.extend(take_subsets(&mut sets, dictionary, &states, state)?);
-        }
-        states.resize(groups.len());
-        for (at, set) in sets.into_iter().enumerate().filter(|(_, set)| !set.is_empty()) {
-            states.add(&vec![at; set.len() as usize], &dictionary.values(&set)?)?;
-        }
-        let tally = |strays: &RoaringBitmap, group| {
-            vec![(self.partition, members(whole, state).of(group).difference_len(strays))]
+        let may_sample = self.known.sampled.contains(&state);
+        let tally = |strays: &RoaringBitmap, (&group, set): (&usize, &RoaringBitmap)| {
+            let private = members(whole, state).of(group).difference_len(strays);
+            let rate = may_sample.then(|| SampleRate::for_part(set.len(), private));
+            let rate = rate.unwrap_or_default();
+            let unsent = rate.left_out(set.len());
+            vec![Counted { partition: self.partition, private, strays: rate, unsent }]
         };
-        let tallies = strays.iter().flat_map(|it| in_whole.iter().map(|&group| tally(it, group)));
-        Ok((states, tallies.collect()))
+        let tallies =
+            strays.iter().flat_map(|it| in_whole.iter().zip(&sets).map(|group| tally(it, group)));
+        let tallies = Vec::from_iter(tallies);
+        let empty = states.clone();
+        states.resize(groups.len());
+        let add = |states: &mut States, at, set: RoaringBitmap| {
+            states.add(&vec![at; set.len() as usize], &dictionary.values(&set)?)
+        };
+        for (at, rate) in tallies.iter().map(|tally| tally[0].strays).enumerate() {
+            if rate.is_partial() {
+                add(&mut states, at, std::mem::take(&mut sets[at]))?;
+                states.keep_sample(at, rate);
+            }
+        }
+        if let Some(subsets) = subsets {
+            subsets.extend(take_subsets(&mut sets, dictionary, &empty, state)?);
+        }
+        for (at, set) in sets.into_iter().enumerate().filter(|(_, set)| !set.is_empty()) {
+            add(&mut states, at, set)?;
+        }
+        Ok((states, tallies))
     }
 }
 

@@ -20,6 +20,8 @@ pub struct Known {
     pub earlier_keys: Option<StrayKeys>,
     /// Positions among the states, each with its strays and the version that the caller has used.
     pub counts: Vec<(usize, Arc<StraySet>, u32)>,
+    /// Those of them for which a sample of the strays may do.
+    pub sampled: Vec<usize>,
 }
 
 impl Known {

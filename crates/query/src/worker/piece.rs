@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tallyfold_host::{Class, Turn};
-use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span, Version};
 use tallyfold_sql::SmallSide;
 use tallyfold_store::{Morsels, ShardReader};
+use tallyfold_summary::Kind;
 
 use super::{
     Worker,
@@ -107,10 +108,11 @@ impl Folding<'_> {
             Privacy::Proven(_) => self.worker.follower.layout().partitions.len(),
         };
         let allowance = Allowance::among(partitions, &self.worker.tree.config);
-        let export = self.export(task, groups, allowance).await?;
         let is_first = span.after == Snapshot::EMPTY;
         let is_extended = !task.extensions.is_empty();
         let is_kept = is_extended || matches!(task.fragment, Wording::Focused(..));
+        let may_sample = is_first && !is_kept && self.worker.net.versions().has(Version::V13);
+        let export = self.export(task, groups, allowance, may_sample).await?;
         let exporting = export.clone();
         let effect = if is_first { Effect::default() } else { self.effect_since(span.after) };
         if !effect.stale.is_empty() {
@@ -191,8 +193,9 @@ impl Folding<'_> {
         task: &Task,
         groups: &Arc<GroupPlan>,
         allowance: Allowance,
+        may_sample: bool,
     ) -> Result<Arc<Export>> {
-        let known = self.learn(task, groups).await?;
+        let known = self.learn(task, groups, may_sample).await?;
         let (mut folder, salt) =
             (self.folder(groups, &known).await?, self.worker.tree.host.random());
         // Others grow the dictionaries too, and after an expiry or an erasure they hold other values.
@@ -223,7 +226,7 @@ impl Folding<'_> {
     }
 
     /// Finds what the strays bear on, and checks that the directories have seen all that is here.
-    async fn learn(&mut self, task: &Task, groups: &GroupPlan) -> Result<Known> {
+    async fn learn(&mut self, task: &Task, groups: &GroupPlan, may_sample: bool) -> Result<Known> {
         let Privacy::Proven(proofs) = &task.privacy else {
             let is_at_gateway = task.origin.gateway == self.worker.net.me();
             return Ok(Known { is_alone: true, is_at_gateway, ..Known::default() });
@@ -253,7 +256,15 @@ impl Folding<'_> {
             }
             let counts =
                 (0..).zip(&grouping.needs).filter(|(_, it)| it.counted_column(spec) == column);
-            known.counts.extend(counts.map(|(at, _)| (at, strays.clone(), listing.strays_before)));
+            for (at, need) in counts {
+                known.counts.push((at, strays.clone(), listing.strays_before));
+                // A gateway asks for the rest of a sample as if all strays were new. If they were keys
+                // too, it would be sent their groups again.
+                if may_sample && need.kind == Kind::DistinctSketch && !plan.groups_by(proof.column)
+                {
+                    known.sampled.push(at);
+                }
+            }
         }
         known.earlier_keys = has_new_stray_keys.then_some(earlier_keys);
         Ok(known)

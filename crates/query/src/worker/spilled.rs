@@ -104,7 +104,7 @@ impl Worker {
         let mut folding = self.folding(&task, piece).await?;
         let groups = folding.plan.groups().cloned();
         let groups = groups.ok_or_else(|| Error::corrupt("only groups can be spilled"))?;
-        let export = folding.export(&task, &groups, Allowance::BOUNDLESS).await?;
+        let export = folding.export(&task, &groups, Allowance::BOUNDLESS, false).await?;
         if folding.is_unregistered {
             return Err(Error::corrupt("a shuffle began before its directory refresh had ended"));
         }

@@ -3,8 +3,10 @@
 mod coupon;
 mod entropy;
 mod registers;
+mod sample;
 mod sketch;
 mod values;
 
+pub use sample::SampleRate;
 pub use sketch::{DistinctSketch, expected_bits};
 pub use values::DistinctValues;

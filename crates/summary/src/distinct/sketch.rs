@@ -18,7 +18,7 @@ use super::{
     registers::Registers,
 };
 use crate::{
-    Statistic,
+    SampleRate, Statistic,
     count::count_array,
     summary::Summary,
     value::{Raw, Value},
@@ -161,6 +161,15 @@ impl<const IS_PORTABLE: bool> Form<IS_PORTABLE> {
         *self = if news.is_empty() { Self::default() } else { Self::of_coupons(news) };
     }
 
+    /// The coupons of its values, as far as it remembers them.
+    fn coupons(&self) -> Vec<Coupon> {
+        match self {
+            Self::Ids { ids, .. } => ids.iter().map(|&id| Self::draw(id)).collect(),
+            Self::Coupons(coupons) => coupons.iter().copied().collect(),
+            Self::Registers(registers) => registers.coupons().collect(),
+        }
+    }
+
     fn estimate(&self) -> u64 {
         match self {
             Self::Ids { ids, .. } => ids.len() as u64,
@@ -203,10 +212,20 @@ impl<V: Value, const IS_PORTABLE: bool> Summary for DistinctSketch<V, IS_PORTABL
     }
 
     fn coarsen(&mut self) {
-        if let Form::Ids { ids, .. } = &self.0 {
-            self.0 =
-                Form::of_coupons(ids.iter().map(|&id| Form::<IS_PORTABLE>::draw(id)).collect());
+        if !self.is_coarse() {
+            self.0 = Form::of_coupons(self.0.coupons());
         }
+    }
+
+    fn keep_sample(&mut self, rate: SampleRate) {
+        let mut coupons = self.0.coupons();
+        coupons.retain(|&coupon| rate.within_sample(coupon).is_some());
+        self.0 = Form::of_coupons(coupons);
+    }
+
+    fn count_by_sample(&self, rate: SampleRate) -> u64 {
+        let sample = self.0.coupons().into_iter().filter_map(|it| rate.within_sample(it));
+        Form::<IS_PORTABLE>::of_coupons(sample.collect()).estimate().saturating_mul(rate.one_in())
     }
 
     #[inline]

@@ -11,7 +11,7 @@ use tallyfold_host::job::spread;
 use tallyfold_model::Result;
 
 use crate::{
-    Kind, Remainder, Statistic,
+    Kind, Remainder, SampleRate, Statistic,
     exact::{Doubles, FixedPointSums},
     sum::Sum,
     summary::Summary,
@@ -56,6 +56,8 @@ pub(super) trait AnyColumn: Any + Send + Sync {
     fn rows(&self, group: usize) -> u64;
     fn is_coarse(&self, group: usize) -> bool;
     fn coarsen(&mut self, group: usize);
+    fn keep_sample(&mut self, group: usize, rate: SampleRate);
+    fn count_by_sample(&self, group: usize, rate: SampleRate) -> u64;
     fn discard_known(&mut self, known: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
     fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn>;
     fn encode(&self, groups: &[usize], writer: &mut Writer);
@@ -329,6 +331,14 @@ impl<S: Summary> AnyColumn for Column<S> {
 
     fn coarsen(&mut self, group: usize) {
         self.change(group, S::coarsen);
+    }
+
+    fn keep_sample(&mut self, group: usize, rate: SampleRate) {
+        self.change(group, |state| state.keep_sample(rate));
+    }
+
+    fn count_by_sample(&self, group: usize, rate: SampleRate) -> u64 {
+        self.states[group].count_by_sample(rate)
     }
 
     fn rows(&self, group: usize) -> u64 {

@@ -19,7 +19,7 @@ use tallyfold_model::{Code, Error, Result};
 
 use self::column::{AnyColumn, Column};
 use crate::{
-    Kind, Remainder, Statistic,
+    Kind, Remainder, SampleRate, Statistic,
     exact::{Doubles, FixedPointSums},
     stored,
     sum::Sum,
@@ -178,6 +178,17 @@ impl States {
                 self.column.coarsen(subset);
             }
         }
+    }
+
+    /// Leaves a group's distinct sketch only the values of a sample.
+    pub fn keep_sample(&mut self, group: usize, rate: SampleRate) {
+        self.column.keep_sample(group, rate);
+    }
+
+    /// The estimate of a group's distinct sketch, of which some parts have kept only a sample. `rate` is
+    /// the sparsest of theirs.
+    pub fn count_by_sample(&self, group: usize, rate: SampleRate) -> u64 {
+        self.column.count_by_sample(group, rate)
     }
 
     /// A copy of these groups to send, in which quantiles have spent the rest of their error on

@@ -7,7 +7,7 @@ use arrow::{
     datatypes::Int64Type,
 };
 use rand::{RngExt, seq::SliceRandom};
-use tallyfold_summary::{Kind, Remainder, States, Statistic};
+use tallyfold_summary::{Kind, Remainder, SampleRate, States, Statistic};
 
 use crate::{Random, encode, finish, fold, merge, merge_in_any_tree, random, share};
 
@@ -80,6 +80,26 @@ fn small_distinct_counts_are_within_two_percent() {
 #[test]
 fn large_distinct_counts_are_within_two_percent() {
     check_distinct_counts(&[30_000, 100_000, 200_000], 1000);
+}
+
+#[test]
+fn counts_with_sampled_parts_are_within_two_percent() {
+    // The exact values of the part that samples, its other values, and those of a part that does not.
+    for (exact, sampled, whole) in
+        [(1_500, 32, 0), (40_000, 800, 1_200), (40_000, 12_000, 0), (16_000, 600, 200_000)]
+    {
+        let rate = SampleRate::for_part(sampled as u64, exact as u64);
+        let values = sampled + whole - sampled.min(whole) / 2;
+        assert!(rate.is_partial() && rate.will_do(values as u64, (exact + values) as u64));
+        let error = |seed| {
+            let ids = Vec::from_iter(ids(&mut random(seed)).take(values));
+            let mut states = fold_all(Kind::DistinctSketch, &ids[..sampled]);
+            states.keep_sample(0, rate);
+            merge(&mut states, &fold_all(Kind::DistinctSketch, &ids[values - whole..]));
+            (states.count_by_sample(0, rate) as f64 - values as f64).abs() / (exact + values) as f64
+        };
+        assert_99_in_100_within(0.018, Vec::from_iter((0..500).map(error)), &format!("{rate:?}"));
+    }
 }
 
 #[test]
