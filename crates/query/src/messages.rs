@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Coverage, Entry, NodeId, PartitionId, Predicate, RetentionWatermark, Shard, Snapshot, Span,
-    Table, TableId, TimeSpan,
+    Table, TableId, TimeSpan, Version,
 };
 use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_sql::SideVersion;
@@ -117,6 +117,9 @@ pub struct Piece {
     pub listings: Vec<Listing>,
     /// Whether it is refreshed so often that a memo is worth a scan, even if it is not needed.
     pub wants_memo: bool,
+    /// They travel only in a [`FoldWithStrays`].
+    #[serde(skip)]
+    pub new_strays: Vec<NewStrays>,
 }
 
 impl Piece {
@@ -153,6 +156,28 @@ impl Call for Fold {
     fn repeated(&self) -> Self {
         Self { may_decline: false, ..self.clone() }
     }
+}
+
+/// The same, with the strays that its worker would otherwise have to ask for as [`Strays`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FoldWithStrays(pub Fold, pub Vec<NewStrays>);
+
+impl Call for FoldWithStrays {
+    type Reply = Option<Folded>;
+    const ID: u8 = 226;
+    const SINCE: Version = Version::V13;
+
+    fn repeated(&self) -> Self {
+        Self(self.0.repeated(), self.1.clone())
+    }
+}
+
+/// The fingerprints of a partition's strays in a directory, from a position on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewStrays {
+    pub directory: u32,
+    pub from: u32,
+    pub fingerprints: Bytes,
 }
 
 /// Gather these pieces and merge them.

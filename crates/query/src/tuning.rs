@@ -201,6 +201,8 @@ pub mod directory {
     pub const LEAST_SHARE_OF_ROWS: f64 = 0.2;
     /// So few strays cost nothing to list, whatever share of the values they are.
     pub const FEW_STRAYS: u64 = 1000;
+    /// More new strays than this outweigh the call that fetches them.
+    pub const MOST_STRAYS_IN_A_PIECE: usize = 64;
     /// With more than one stray in so many values, a directory of only the recent rows is tried.
     /// Meters that merely roam stay below that.
     pub const MANY_STRAYS_ONE_IN: u64 = 32;

@@ -280,6 +280,9 @@ impl Gathering {
             let counted = listings.filter(|(it, _)| !self.plan.groups_by(it.subject.column));
             counted.for_each(|(_, listing)| listing.strays_before = 0);
         }
+        if gateway.net.versions().has(Version::V13) {
+            scope.add_new_strays(&mut pieces);
+        }
         let fragment = match (&self.focus, self.number) {
             (Some(focus), _) => Wording::Focused(self.plan.encoded.clone(), focus.clone()),
             (None, Some(number)) if !self.held.is_empty() => Wording::Numbered(number),

@@ -16,9 +16,10 @@ use super::{
     run::Run,
 };
 use crate::{
-    messages::{Listing, Piece, Privacy, Proof},
+    fingerprint,
+    messages::{Listing, NewStrays, Piece, Privacy, Proof},
     plan::Plan,
-    tuning::cache::FOLDS_BEFORE_MEMO,
+    tuning::{cache::FOLDS_BEFORE_MEMO, directory::MOST_STRAYS_IN_A_PIECE},
 };
 
 /// What a partial has of one partition.
@@ -171,9 +172,26 @@ impl Scope {
                 batches: shard.batches,
                 listings: listings.collect(),
                 wants_memo,
+                new_strays: Vec::new(),
             }
         };
         self.asked.iter().map(piece).collect()
+    }
+
+    /// Has some pieces carry the strays that no earlier piece has named.
+    pub fn add_new_strays(&self, pieces: &mut [Piece]) {
+        for (at, directory) in self.directories.iter().enumerate() {
+            let mut register = directory.register.lock();
+            for Piece { partition, listings, new_strays, .. } in pieces.iter_mut() {
+                let end = listings[at].strays;
+                let new = register.take_unnamed(*partition, end as usize);
+                if (1..=MOST_STRAYS_IN_A_PIECE).contains(&new.len()) {
+                    let fingerprints = fingerprint::encode(new.iter().copied());
+                    let from = end - new.len() as u32;
+                    new_strays.push(NewStrays { directory: directory.id, from, fingerprints });
+                }
+            }
+        }
     }
 
     pub fn privacy(&self) -> Privacy {

@@ -25,7 +25,7 @@ use crate::{
     Memory, QueryConfig,
     hedge::{Hedger, Ranking},
     memory::too_many_groups,
-    messages::{Edge, Fold, Folded, Merge, Piece, Probe, Task, Wording},
+    messages::{Edge, Fold, FoldWithStrays, Folded, Merge, Piece, Probe, Task, Wording},
     partial::Partial,
     plan::Plan,
     scheduled::Call,
@@ -152,7 +152,10 @@ impl Tree {
         let mut declined = Vec::new();
         for left in (0..choices).rev() {
             let fold = Fold { task: task.clone(), piece: piece.clone(), may_decline: left > 0 };
-            let (folded, edge) = self.call(&holders, &fold, probe).await?;
+            let (folded, edge) = match piece.new_strays.clone() {
+                new if new.is_empty() => self.call(&holders, &fold, probe).await?,
+                new => self.call(&holders, &FoldWithStrays(fold, new), probe).await?,
+            };
             if let Some(folded) = folded {
                 return Ok(Folded { below: [vec![edge], declined].concat(), ..folded });
             }

@@ -70,8 +70,8 @@ use crate::{
     log::{Log, QueryId},
     merger::write_rows,
     messages::{
-        DirectoryRefresh, Fold, Folded, Health, Listed, Merge, MergeSlice, Merged, OpenRows,
-        Origin, Piece, Probe, Pulse, Recall, RowWatermark, SpillGroups, Task, Wording,
+        DirectoryRefresh, Fold, FoldWithStrays, Folded, Health, Listed, Merge, MergeSlice, Merged,
+        OpenRows, Origin, Piece, Probe, Pulse, Recall, RowWatermark, SpillGroups, Task, Wording,
     },
     partial::encode_no_groups,
     plan::Plan,
@@ -150,10 +150,16 @@ impl Worker {
         });
         host.spawn(worker.clone().keep_house());
         host.spawn(worker.clone().maintain_summaries());
-        let [folder, merger, counter] = [(); 3].map(|()| worker.clone());
+        let [folder, learner, merger, counter] = [(); 4].map(|()| worker.clone());
         serve_scheduled(&net, &host, move |request: Fold| {
             let mut line = folder.log.begin(request.task.query(), "fold", None);
             folder.clone().fold(request).map(move |folded| line.note(folded))
+        });
+        serve_scheduled(&net, &host, move |FoldWithStrays(request, new)| {
+            // This comes first, since the folds that follow it name the same strays and bring none.
+            learner.strays.learn(&request.task, request.piece.partition, &new);
+            let mut line = learner.log.begin(request.task.query(), "fold", None);
+            learner.clone().fold(request).map(move |folded| line.note(folded))
         });
         serve_scheduled(&net, &host, move |request: Merge| {
             let mut line = merger.log.begin(request.0.query(), "merge", None);

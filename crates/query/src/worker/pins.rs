@@ -126,7 +126,14 @@ mod tests {
         let (query, watermark) = ((task.origin, task.serial), task.watermark);
         let pin = PinShard { ticket: [0; 8], query, shard, through, batches: 0, watermark };
         worker.pin_shard(pin).await.unwrap();
-        let piece = Piece { partition, span, batches: 0, listings: Vec::new(), wants_memo: false };
+        let piece = Piece {
+            partition,
+            span,
+            batches: 0,
+            listings: Vec::new(),
+            wants_memo: false,
+            new_strays: Vec::new(),
+        };
         assert!(worker.reader_of(&task, &piece).await.unwrap().is_pinned());
         let task = Task { erased: Snapshot(2), ..task };
         assert!(!worker.reader_of(&task, &piece).await.is_ok_and(|it| it.is_pinned()));

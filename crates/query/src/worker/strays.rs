@@ -13,7 +13,7 @@ use tallyfold_net::Net;
 use super::dictionary::{KeyDictionary, Sought};
 use crate::{
     fingerprint::{self, Fingerprinting},
-    messages::{Listing, Origin, Piece, Privacy, Proof, Strays, Task},
+    messages::{Listing, NewStrays, Origin, Piece, Privacy, Proof, Strays, Task},
     recent::Recent,
     tuning::worker::{LIST_WEIGHT, MOST_FINGERPRINTS, STRAYS_TIMEOUT},
 };
@@ -133,6 +133,24 @@ impl StrayLists {
         self.known.forget_idle();
     }
 
+    /// Adds what has come unasked to the lists that it goes on from. Any other list is fetched when it is needed.
+    pub fn learn(&self, task: &Task, partition: PartitionId, new: &[NewStrays]) {
+        for NewStrays { directory, from, fingerprints } in new {
+            let key = (task.origin, *directory, partition);
+            if let Some(known) = self.known.get(&key).filter(|it| it.list.len() == *from as usize)
+                && let Ok(more) = fingerprint::decode_any(fingerprints)
+            {
+                self.keep(key, known.with_list([&known.list, &more[..]].concat()));
+            }
+        }
+    }
+
+    fn keep(&self, key: (Origin, u32, PartitionId), set: StraySet) -> Arc<StraySet> {
+        let set = Arc::new(set);
+        self.known.put(key, set.clone(), LIST_WEIGHT + set.list.len());
+        set
+    }
+
     /// A piece's strays in each directory that its task names.
     pub async fn of(&self, task: &Task, piece: &Piece) -> Result<Vec<Arc<StraySet>>> {
         let Privacy::Proven(proofs) = &task.privacy else { return Ok(Vec::new()) };
@@ -166,8 +184,6 @@ impl StrayLists {
         if list.len() < length {
             return Err(Error::corrupt("a gateway has fewer strays than it named"));
         }
-        let set = Arc::new(known.with_list(list));
-        self.known.put(key, set.clone(), LIST_WEIGHT + length);
-        Ok(set)
+        Ok(self.keep(key, known.with_list(list)))
     }
 }

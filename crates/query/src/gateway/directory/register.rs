@@ -31,6 +31,8 @@ struct Holder {
     values: u64,
     /// Those of its values that another partition holds too, in the order they were found.
     strays: Vec<Stray>,
+    /// So many of those have been named in a piece.
+    named: usize,
     /// How many of its values it no longer held at its last directory refresh.
     expired: u64,
     /// The values of its zone map, when those were last registered.
@@ -136,6 +138,14 @@ impl Register {
 
     pub fn strays(&self, partition: PartitionId) -> &[Stray] {
         self.holders.get(&partition).map_or(&[], |holder| &holder.strays)
+    }
+
+    /// Those of a partition's first so many strays that no piece has named, as one now does.
+    pub fn take_unnamed(&mut self, partition: PartitionId, end: usize) -> &[Stray] {
+        match self.holders.get_mut(&partition).filter(|holder| holder.named < end) {
+            Some(Holder { strays, named, .. }) => &strays[std::mem::replace(named, end)..end],
+            None => &[],
+        }
     }
 
     /// How many values there are, and how many of them are strays.
