@@ -7,6 +7,10 @@
 //! Two synced copies suffice, so of two other replicas one is the *spare*. It gets and syncs its copy just
 //! as soon, but its word of success waits for a lift, unless the others are late.
 //!
+//! Where replicas are far apart there is no spare, and the time of a copy varies by much. A batch that is likely
+//! to be alone in its beat would there share nothing, and would either leave needlessly early or miss the beat.
+//! So it is copied at once, and its commit does the waiting at the gateway.
+//!
 //! A producer that waits for each answer would be held to one batch a beat, and gather nothing by it.
 //! Its batches wait neither here nor at the ledger. All of this is timing, on which no promise rests.
 
@@ -33,7 +37,9 @@ const LONGEST_GATHERING: Duration = Duration::from_millis(8);
 /// Copies that take longer are held up by some fault, and say nothing of the next.
 const LONGEST_COPYING: Duration = Duration::from_millis(100);
 /// Where copies take longer, so does the round trip for a spare's word, and all replicas answer at once.
-const LONGEST_COPYING_WITH_SPARE: Duration = Duration::from_millis(15);
+const LONGEST_NEAR_COPYING: Duration = Duration::from_millis(15);
+/// A longer pause between two batches counts as this long, so that it is soon forgotten.
+const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// For so long after a replica has been late, it is the spare.
 const LATE_FOR: Duration = Duration::from_secs(5);
 /// A batch that follows so soon on its producer's last answer has most likely waited for that.
@@ -47,6 +53,9 @@ pub struct Timetable(Mutex<State>);
 #[derive(Default)]
 struct State {
     copying: Estimate,
+    /// The time from one batch to the next, and when the last came.
+    gaps: Estimate,
+    last_planned: Option<Instant>,
     /// The last slot that was planned. Each batch that has it holds a clone.
     slot: Option<Arc<Slot>>,
     /// When each replica last left a batch waiting for its spare.
@@ -93,6 +102,8 @@ pub struct Departure<'a> {
     planned: Instant,
     /// None unless it is kept for a beat.
     slot: Option<Arc<Slot>>,
+    /// Whether it is not kept only because it would be alone, and has yet to be copied.
+    is_alone: bool,
 }
 
 /// How one commit goes to the ledger.
@@ -125,7 +136,11 @@ impl Timetable {
         let is_paced = is_prompt && known.answered.is_some_and(|at| now - at >= PAUSE);
         known.waiting += u32::from(!is_awaited);
         let beat = beat.filter(|_| !is_awaited && copy_bytes <= LARGEST_KEPT_BYTES);
-        let slot = beat.map(|beat| state.next_slot(beat, now));
+        if let Some(last) = state.last_planned.replace(now) {
+            state.gaps.note((now - last).min(LONGEST_GAP));
+        }
+        let is_alone = beat.is_some_and(|it| !state.is_near() && state.gaps.mean > it.period());
+        let slot = beat.filter(|_| !is_alone).map(|beat| state.next_slot(beat, now));
         Departure {
             timetable: self,
             producer,
@@ -134,6 +149,7 @@ impl Timetable {
             is_hurried: false,
             planned: now,
             slot,
+            is_alone,
         }
     }
 
@@ -149,7 +165,7 @@ impl Timetable {
         };
         // Half of the lead is enough for a near replica's word, and the commit still makes its beat.
         let needed_by = slot.commits_leave + COMMIT_LEAD / 2;
-        (state.copying.mean <= LONGEST_COPYING_WITH_SPARE).then_some((spare, needed_by))
+        state.is_near().then_some((spare, needed_by))
     }
 
     /// Notes that a replica has not answered in time.
@@ -161,6 +177,16 @@ impl Timetable {
 }
 
 impl State {
+    fn is_near(&self) -> bool {
+        self.copying.mean <= LONGEST_NEAR_COPYING
+    }
+
+    fn note_copying(&mut self, took: Duration) {
+        if took < LONGEST_COPYING {
+            self.copying.note(took);
+        }
+    }
+
     fn next_slot(&mut self, beat: Beat, now: Instant) -> Arc<Slot> {
         if let Some(slot) = self.slot.as_ref().filter(|it| now < it.begins) {
             return slot.clone();
@@ -229,11 +255,12 @@ impl Departure<'_> {
             return CommitTiming { arrival: Arrival::Awaited, ..unplanned };
         }
         let Some(Slot { begins, commits_leave, .. }) = self.slot.take().map(|it| *it) else {
+            if std::mem::take(&mut self.is_alone) {
+                self.timetable.0.lock().note_copying(now - self.planned);
+            }
             return unplanned;
         };
-        if now - begins < LONGEST_COPYING {
-            self.timetable.0.lock().copying.note(now - begins);
-        }
+        self.timetable.0.lock().note_copying(now - begins);
         let kept = (begins - self.planned) + (commits_leave - now);
         CommitTiming { arrival: Arrival::kept_for(kept), leaves: commits_leave.max(now) }
     }
@@ -282,8 +309,9 @@ mod tests {
             let mut spares = Vec::new();
             for _ in 0..4 {
                 let mut departure = timetable.plan("p", 100, Some(beat));
-                let slot = departure.wait_to_copy().await.unwrap();
-                spares.push(timetable.spare(slot, [NodeId(1), NodeId(2)]).map(|(it, _)| it.0));
+                let slot = departure.wait_to_copy().await;
+                let spare = slot.and_then(|slot| timetable.spare(slot, [NodeId(1), NodeId(2)]));
+                spares.push(spare.map(|(it, _)| it.0));
                 sleep(copying).await;
                 departure.copied();
                 drop(departure);
@@ -296,6 +324,26 @@ mod tests {
         assert_eq!(spares(ms(2)).await, [Some(2); 4]);
         spares(ms(40)).await;
         assert_eq!(spares(ms(40)).await, [None; 4]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn far_from_its_replicas_a_batch_is_kept_only_if_it_is_likely_to_have_company() {
+        let (timetable, beat) = (Timetable::default(), Beat::new(Instant::now(), ms(70)));
+        let is_kept = async |gap: u64, copying: u64| {
+            let send = async |nth: u64| {
+                sleep(ms(gap * nth)).await;
+                let mut departure = timetable.plan(&nth.to_string(), 100, Some(beat));
+                let is_kept = departure.wait_to_copy().await.is_some();
+                sleep(ms(copying)).await;
+                departure.copied();
+                is_kept
+            };
+            futures::future::join_all((0..60).map(send)).await[59]
+        };
+        assert!(!is_kept(600, 35).await);
+        assert!(is_kept(20, 35).await);
+        assert!(!is_kept(600, 35).await);
+        assert!(is_kept(600, 2).await);
     }
 
     #[tokio::test(start_paused = true)]
