@@ -9,7 +9,7 @@ mod version_11;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Claim, HandOver, Ledger, LogPosition, LookedUp};
+use tallyfold_ledger::{Arrival, Claim, HandOver, Ledger, LogPosition, LookedUp};
 use tallyfold_model::{
     BatchId, Entry, Error, PartitionId, Result, Snapshot, TableId, TimeSpan, Version,
 };
@@ -100,12 +100,16 @@ pub fn serve(net: &Net, ledger: &Ledger) {
     });
 }
 
+/// A claim waits for no beat, since its batch has yet to be copied, and its commit will wait for one.
 async fn look_up(ledger: &Ledger, table: TableId, claim: Claim, unmet: Unmet) -> Result<LookedUp> {
-    match unmet {
-        Unmet::List => ledger.look_up_keys(table, claim).await,
-        Unmet::Claim => ledger.claim_keys(table, claim).await,
-        Unmet::ClaimTimes(times) => ledger.claim_times(table, claim, times).await,
-    }
+    let looking = async {
+        match unmet {
+            Unmet::List => ledger.look_up_keys(table, claim).await,
+            Unmet::Claim => ledger.claim_keys(table, claim).await,
+            Unmet::ClaimTimes(times) => ledger.claim_times(table, claim, times).await,
+        }
+    };
+    Arrival::Awaited.scope(looking).await
 }
 
 /// The methods without a comment are those of [`Ledger`].

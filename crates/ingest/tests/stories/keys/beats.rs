@@ -1,5 +1,6 @@
 //! Look-ups and parts take further hops, so they go ahead while their batches wait for the beat.
 
+use tallyfold_net::Weather;
 use tokio::time::{Instant, sleep};
 
 use super::*;
@@ -57,4 +58,43 @@ async fn a_row_of_another_partition_is_delivered_while_its_batch_waits_for_the_b
         assert!(parts.array_windows().all(|[a, b]| a.1.attempt.serial + 1 == b.1.attempt.serial));
         assert_eq!(story.fetch(&batch, None).await, Ok(rows), "{batch}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_with_a_new_key_does_not_wait_for_two_beats() {
+    let story = Story::new().await.settled().await.calm();
+    let workers = story.cluster.replicas(story.owner(0, 0).0);
+    let save = async |nth: u64| {
+        sleep(Duration::from_secs(nth) / 300).await;
+        let has_beat = (0..3).all(|gateway| story.cluster.ledger(gateway).beat().is_some());
+        let is_new = has_beat && nth.is_multiple_of(13);
+        let meter = if is_new { 1000 + nth as i64 } else { 0 };
+        let (began, rows) = (Instant::now(), readings([meter], nth as i64 % 50));
+        let batch = id(&format!("steady-{}", nth % 300), nth);
+        story.save(workers[nth as usize % 3], batch, &rows).await.unwrap();
+        has_beat.then(|| (is_new, began.elapsed()))
+    };
+    let saved = Vec::from_iter(join_all((0..2400).map(save)).await.into_iter().flatten());
+    let [new, known] = [true, false].map(|is_new| {
+        let waits = Vec::from_iter(saved.iter().filter(|it| it.0 == is_new).map(|it| it.1));
+        assert!(waits.len() >= 30, "the beat does not become long");
+        waits.iter().sum::<Duration>() / waits.len() as u32
+    });
+    assert!(new < known + Duration::from_millis(40), "{new:?} against {known:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_batches_keep_coming_none_waits_for_the_voters_clocks() {
+    let story = Story::new().await.settled().await;
+    let delay = Duration::from_millis(50);
+    story.cluster.wires.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
+    let mut waits = Vec::new();
+    for seq in 1..30 {
+        seconds(5).await;
+        let began = Instant::now();
+        story.save(0, id("a", seq), &readings(0..10, seq as i64)).await.unwrap();
+        waits.push(began.elapsed());
+    }
+    waits.sort();
+    assert!(waits[waits.len() - 1] < waits[0] + 3 * delay / 2, "{waits:?}");
 }
