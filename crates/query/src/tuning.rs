@@ -79,6 +79,14 @@ pub mod cache {
     /// The patience doubles with each refresh that is cut off, up to this.
     pub const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
 
+    /// A refresh ahead of its queries serves one tick where another serves two, which costs bytes. One that is
+    /// quicker than this gains too little by it.
+    pub const SHORTEST_REFRESH_AHEAD: Duration = Duration::from_millis(20);
+    /// If refreshes are further apart, most of those ahead would be out of date before a query came.
+    pub const MOST_BEATS_APART_AHEAD: u32 = 2;
+    /// If an entry's rows stay the same for this long, no refresh follows until a query asks for one.
+    pub const LONGEST_WAIT_AHEAD: Duration = Duration::from_millis(250);
+
     /// Fewer dashboards that differ in one constant are cheap enough as they are.
     pub const FEWEST_CONSTANTS: usize = 8;
     /// They share a partial only if it would have at most so many times the groups that they have.

@@ -5,6 +5,7 @@ use std::{cell::Cell, time::Duration};
 use anyhow::{Result, ensure};
 use futures::{FutureExt, TryStreamExt, future::try_join_all};
 use tallyfold_model::NodeId;
+use tallyfold_net::Weather;
 use tallyfold_query::QueryRequest;
 use tokio::time::{Instant, sleep};
 
@@ -17,7 +18,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_site_shares_through_every_kind_of_change", || changes().boxed_local()),
     ("sites_share_only_what_a_view_serves_and_outlive_their_hub", || sites().boxed_local()),
     ("the_partials_of_another_site_cross_as_one", || far_partitions().boxed_local()),
-    ("a_refresh_serves_two_beats_and_no_client_goes_back", || steady_load().boxed_local()),
+    ("a_refresh_serves_two_beats_and_no_client_goes_back", || near_load().boxed_local()),
+    ("slow_refreshes_run_ahead_and_no_client_goes_back", || far_load().boxed_local()),
 ];
 
 const ONE_SITE: Setup = Setup { name: "sharing", nodes: 9, sites: 1, tune: |_| {} };
@@ -128,10 +130,25 @@ async fn sites() -> Result<()> {
     fleet.check(&[1, 2]).await
 }
 
+async fn near_load() -> Result<()> {
+    let refreshed = steady_load(Duration::ZERO).await?;
+    let [first, .., last] = refreshed[..] else { anyhow::bail!("nothing was refreshed") };
+    ensure!(refreshed.len() as u64 * 3 < (last - first) * 2, "{refreshed:?}");
+    Ok(())
+}
+
+async fn far_load() -> Result<()> {
+    let refreshed = steady_load(Duration::from_millis(15)).await?;
+    ensure!(refreshed.len() < 10, "queries had to begin the refreshes of {refreshed:?}");
+    Ok(())
+}
+
 /// Batches and queries come on a schedule, and each query goes to the next gateway. Two texts share one partial.
-async fn steady_load() -> Result<()> {
+/// Gives the snapshots of the refreshes that the first gateway's queries have begun in the second half.
+async fn steady_load(delay: Duration) -> Result<Vec<u64>> {
     const REQUESTS: u64 = 2000;
     let Fleet { cluster, .. } = &Fleet::start(&ONE_SITE, "").await?;
+    cluster.wires.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
     let (saved, seen, refreshed) = (&Cell::new(0), &Cell::new(0), &Cell::new(Vec::new()));
     let request = async |nth: u64| {
         sleep(Duration::from_millis(5 * nth)).await;
@@ -159,10 +176,7 @@ async fn steady_load() -> Result<()> {
         Ok(())
     };
     try_join_all((0..REQUESTS).map(request)).await?;
-    let refreshed = refreshed.take();
-    let [first, .., last] = refreshed[..] else { anyhow::bail!("nothing was refreshed") };
-    ensure!(refreshed.len() as u64 * 3 < (last - first) * 2, "{refreshed:?}");
-    Ok(())
+    Ok(refreshed.take())
 }
 
 async fn far_partitions() -> Result<()> {

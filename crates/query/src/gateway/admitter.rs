@@ -10,13 +10,14 @@ use std::{
 
 use futures::StreamExt;
 use tallyfold_host::Class;
+use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Code, Error, Limits, Result};
 use tokio::time::{Instant, sleep};
 
 use super::{
     QueryRequest, Shared, Stats,
     places::StatementPlace,
-    planner::{FragmentPlan, Statistics},
+    planner::{FragmentPlan, Statistics, Unread},
     scans::{Admission, Asker, Reading, shape_of, too_many},
 };
 use crate::stream::Rows;
@@ -46,7 +47,8 @@ impl<'a> Admitter<'a> {
         }
     }
 
-    /// Returns once the fragment may run. A refresh needs no admission.
+    /// Returns once the fragment may run. The refresh of a busy partial needs no admission. One that has lain
+    /// unread may lack as many rows as a scan reads, and would hold up the busy ones.
     pub async fn admit(
         &mut self,
         planned: &FragmentPlan,
@@ -60,15 +62,22 @@ impl<'a> Admitter<'a> {
             // A cache may have its answer, so it has a try even if too many are waiting.
             self.place.wait().ok();
         }
-        if !statistics.reads_anew(&planned.root) {
-            work.set_turn(Class::Live);
-            return Ok(None);
-        }
+        let share = match statistics.unread(&planned.root) {
+            Unread::Few => {
+                work.set_turn(Class::Live);
+                return Ok(None);
+            }
+            Unread::Share(share) => Some(share),
+            Unread::All => None,
+        };
+        let rows_in = |shard: &ShardStatus| {
+            share.map_or_else(|| region.rows_in(shard), |share| share * shard.rows as f64)
+        };
         let scans = &self.gateway.scans;
-        let shape = (shape_of(self.sql), statistics.table.id, self.fragments);
+        let shape = (shape_of(self.sql), statistics.table.id, self.fragments, share.is_some());
         let reading = Reading {
             shape: BuildHasherDefault::<DefaultHasher>::new().hash_one(shape),
-            rows: statistics.shards_in(region).map(|shard| region.rows_in(shard)).sum(),
+            rows: statistics.shards_in(region).map(rows_in).sum(),
             partitions: statistics.shards_in(region).count(),
             all_partitions: self.gateway.ledger.layout().partitions.len(),
         };

@@ -4,11 +4,11 @@ use std::{collections::VecDeque, sync::Arc};
 
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
-use tallyfold_host::Backlog;
+use tallyfold_host::{Backlog, Work};
 use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot, TimeSpan};
 use tokio::{
     sync::{oneshot, watch},
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 
 use super::{Definition, Sheet, refresh::Refresher};
@@ -19,7 +19,7 @@ use crate::{
         rounds::History,
         validity::{Footprint, ReadPoint},
     },
-    tuning::cache::{EXTENSIONS_REMEMBERED, IDLE_IF_READ_ONCE, POPULAR_FOR},
+    tuning::cache::{EXTENSIONS_REMEMBERED, IDLE_IF_READ_ONCE, LONGEST_WAIT_AHEAD, POPULAR_FOR},
 };
 
 /// What the planner knows of an entry.
@@ -28,6 +28,8 @@ pub struct CachedPartial {
     pub definition: Arc<Definition>,
     /// Its groups at some earlier snapshot, once it has been filled.
     pub sheet: Option<Arc<Sheet>>,
+    /// How many rows the whole table had then.
+    pub table_rows: u64,
     /// Whether it keeps mergeable states, so that a refresh asks only for new batches.
     pub takes_deltas: bool,
     /// Whether the fragments that it was made for are being asked again and again.
@@ -49,6 +51,7 @@ impl CachedPartial {
         Self {
             definition,
             sheet: None,
+            table_rows: 0,
             takes_deltas: false,
             is_popular: false,
             is_refreshing: false,
@@ -86,6 +89,29 @@ pub struct Request {
     pub stats: Stats,
 }
 
+impl Request {
+    /// A read that no query of this gateway makes.
+    pub(super) fn unasked(
+        gateway: &Shared,
+        (snapshot, may_advance): (Snapshot, bool),
+        method: Method,
+    ) -> Self {
+        Self {
+            point: ReadPoint {
+                snapshot,
+                may_advance,
+                earliest: snapshot,
+                last_ddl: gateway.ledger.catalog().last_ddl,
+                assumed_unchanged: Vec::new(),
+            },
+            method,
+            extension: Vec::new(),
+            is_own: true,
+            stats: Stats::of(Default::default(), Work::current().unwrap_or_default()),
+        }
+    }
+}
+
 pub struct Served {
     /// The request's snapshot, or a later one that it allows.
     pub snapshot: Snapshot,
@@ -112,6 +138,8 @@ pub(super) struct State {
     pub queue: Vec<Waiter>,
     /// `None` while it runs in its task.
     pub refresher: Option<Box<Refresher>>,
+    /// Whether the next read has it [refreshed ahead](Entry::refresh_ahead).
+    pub may_refresh_ahead: bool,
     pub heap_bytes: usize,
     pub usage: Usage,
 }
@@ -143,6 +171,7 @@ impl Entry {
             valid: Default::default(),
             queue: Vec::new(),
             refresher: Some(Box::default()),
+            may_refresh_ahead: false,
             heap_bytes: 0,
             usage: Usage { made: now, reads: 0, last_read: now, last_own_read: now },
         };
@@ -171,7 +200,41 @@ impl Entry {
         gateway: &Arc<Shared>,
         request: Request,
     ) -> Attempt<Served> {
-        let is_filled = self.note_read(&request);
+        self.note_read(&request);
+        let is_plain = request.extension.is_empty() && !matches!(request.method, Method::Rounds(_));
+        let method = is_plain.then(|| request.method.clone());
+        let served = self.serve(gateway, request).await?;
+        if let Some(method) = method
+            && std::mem::take(&mut self.state.lock().may_refresh_ahead)
+        {
+            let last = (served.snapshot, served.sheet.clone());
+            gateway.tree.host.spawn(self.clone().refresh_ahead(gateway.clone(), method, last));
+        }
+        Ok(served)
+    }
+
+    /// Refreshes the entry as soon as the ledger has changed its rows. The queries of the next tick will need just
+    /// that, so their refresh overlaps their wait for the beat and for consensus.
+    async fn refresh_ahead(
+        self: Arc<Self>,
+        gateway: Arc<Shared>,
+        method: Method,
+        (mut valid, sheet): (Snapshot, Arc<Sheet>),
+    ) {
+        let (ledger, deadline) = (&gateway.ledger, Instant::now() + LONGEST_WAIT_AHEAD);
+        while timeout_at(deadline, ledger.reached(Snapshot(valid.0 + 1))).await.is_ok() {
+            ledger.news_sent().await;
+            let request = Request::unasked(&gateway, (ledger.applied(), true), method.clone());
+            match self.serve(&gateway, request).await {
+                Ok(served) if Arc::ptr_eq(&served.sheet, &sheet) => valid = served.snapshot,
+                // The next query meets whatever has failed.
+                _ => return,
+            }
+        }
+    }
+
+    async fn serve(self: &Arc<Self>, gateway: &Arc<Shared>, request: Request) -> Attempt<Served> {
+        let is_filled = self.state.lock().partial.sheet.is_some();
         if let Some(served) = self.serve_as_is(gateway, &request)? {
             return Ok(served);
         }
@@ -191,8 +254,7 @@ impl Entry {
         served.await.unwrap_or(Err(Stop::GaveUp))
     }
 
-    /// Says whether the entry has been filled.
-    fn note_read(&self, request: &Request) -> bool {
+    fn note_read(&self, request: &Request) {
         let State { partial, usage, .. } = &mut *self.state.lock();
         usage.reads += 1;
         usage.last_read = Instant::now();
@@ -205,7 +267,6 @@ impl Entry {
             extensions.push_front(request.extension.clone());
             extensions.truncate(EXTENSIONS_REMEMBERED);
         }
-        partial.sheet.is_some()
     }
 
     /// Serves a request without asking any worker, if that is possible.

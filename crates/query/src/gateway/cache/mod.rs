@@ -7,8 +7,8 @@
 //! | single flight | One task refreshes an entry for all the queries that wait: see `refresh`. One gateway does it for the others: see `shared`. |
 //! | budget | `cache_budget_bytes`, and a loan for those in use. Entries that were read only once go first, then the least recently used. |
 //!
-//! Nothing is pushed, so an entry that nobody reads costs nothing but memory. Which entry serves a
-//! query is not decided here, but by the planner.
+//! Nothing is pushed, and a read sets off at most one refresh ahead of the next, so an entry that nobody reads
+//! costs nothing but memory. Which entry serves a query is not decided here, but by the planner.
 
 mod compiled;
 mod entry;

@@ -277,10 +277,15 @@ impl Refresher {
         snapshot: Snapshot,
         outcome: Attempt<Refreshed>,
     ) -> Attempt<Refreshed> {
+        let is_pressed = gateway.ledger.beat().is_some_and(|it| self.subscriber.is_pressed(it));
+        let shards = gateway.shards(&entry.definition.plan.table, gateway.ledger.applied());
+        let table_rows = shards.map_or(0, |shards| shards.iter().map(|it| it.rows).sum());
         let mut state = entry.state.lock();
+        state.may_refresh_ahead = is_pressed && outcome.is_ok();
         match &outcome {
             Ok((sheet, _)) => {
                 state.partial.sheet = Some(sheet.clone());
+                state.partial.table_rows = table_rows;
                 state.partial.lacking.clear();
                 state.partial.has_failed = false;
                 state.partial.takes_deltas |= self.merged.is_some();

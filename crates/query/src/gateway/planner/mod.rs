@@ -82,6 +82,17 @@ pub struct FragmentPlan {
     pub root: Step,
 }
 
+/// The rows that a step has to read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Unread {
+    /// Only the newest, since its partial is kept up to date.
+    Few,
+    /// This share of each shard's, which has come while nobody read its partial.
+    Share(f64),
+    /// All that its fragment spans.
+    All,
+}
+
 /// What a rule works from.
 struct Context<'a> {
     compiler: &'a Compiler,
@@ -139,20 +150,27 @@ impl Statistics {
         shards.filter(|shard| !self.left_out.contains(&shard.partition))
     }
 
-    /// Whether a step reads its rows from the beginning, and not only those that a partial lacks.
-    pub fn reads_anew(&self, step: &Step) -> bool {
+    /// Which rows a step has to read.
+    pub fn unread(&self, step: &Step) -> Unread {
         match step {
             Step::ReadPartial(definition)
             | Step::ReadRounds(definition, _)
             | Step::ExtendPartial(definition, _)
-            | Step::ProjectPartial { definition, .. } => {
-                let cached = self.cached_as(&definition.key);
-                cached.is_none_or(|cached| cached.sheet.is_none() && !cached.is_refreshing)
-            }
+            | Step::ProjectPartial { definition, .. } => match self.cached_as(&definition.key) {
+                Some(it) if it.is_refreshing || it.sheet.is_some() && it.is_popular => Unread::Few,
+                Some(it) if it.sheet.is_some() => {
+                    let rows: u64 = self.shards.iter().map(|shard| shard.rows).sum();
+                    match rows.saturating_sub(it.table_rows) {
+                        0 => Unread::Few,
+                        new => Unread::Share(new as f64 / rows as f64),
+                    }
+                }
+                _ => Unread::All,
+            },
             // The later parts are the edges of a window, which are short.
-            Step::Union(parts) => parts.first().is_some_and(|first| self.reads_anew(first)),
-            Step::Fallback(first, _) => self.reads_anew(first),
-            _ => true,
+            Step::Union(parts) => parts.first().map_or(Unread::Few, |first| self.unread(first)),
+            Step::Fallback(first, _) => self.unread(first),
+            _ => Unread::All,
         }
     }
 

@@ -21,7 +21,7 @@ use tallyfold_model::{
 };
 use tallyfold_sql::{Fragment, Planner, Statement};
 
-use super::{FragmentPlan, Statistics, Step, count_probe, gap_probe, plan};
+use super::{FragmentPlan, Statistics, Step, Unread, count_probe, gap_probe, plan};
 use crate::{
     RoundsConfig,
     fold::Keys,
@@ -151,6 +151,20 @@ fn filled(definition: Arc<Definition>, is_popular: bool) -> CachedPartial {
         Sheet::patched(None, &mut keys, &definition, &Changes::all(vec![rows])).unwrap(),
     ));
     CachedPartial { sheet, takes_deltas: true, is_popular, ..CachedPartial::empty(definition) }
+}
+
+#[test]
+fn a_partial_that_has_lain_unread_lacks_the_rows_that_have_come_since() {
+    const SQL: &str = "SELECT district, sum(wh) FROM t WHERE wh > 7 GROUP BY 1";
+    let unread = |assumed: &str, table_rows| {
+        let mut case = Case::new();
+        case.assume(&format!("{assumed}: {SQL}"));
+        case.statistics.cached[0].table_rows = table_rows;
+        case.statistics.unread(&Step::ReadPartial(case.statistics.cached[0].definition.clone()))
+    };
+    assert_eq!(unread("cached", 3_000_000), Unread::Share(0.25));
+    assert_eq!(unread("cached", 4_000_000), Unread::Few);
+    assert_eq!(unread("popular", 3_000_000), Unread::Few);
 }
 
 #[test]

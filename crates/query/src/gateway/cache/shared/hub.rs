@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use tallyfold_host::{Budget, Host, Reservation, Work, rest};
+use tallyfold_host::{Budget, Host, Reservation, rest};
 use tallyfold_model::{Error, Result, Snapshot};
 use tallyfold_net::Net;
 use tokio::time::{Instant, timeout};
@@ -12,10 +12,9 @@ use super::{Base, Patched, Ping, SharedRefresh, digest_of, patch};
 use crate::{
     error::log_hidden,
     gateway::{
-        Shared, Stats,
+        Shared,
         cache::{Definition, Key, Method, Request, Served, Sheet},
         execute::{Attempt, Stop},
-        validity::ReadPoint,
     },
     messages::Origin,
     scheduled::serve_scheduled,
@@ -133,20 +132,7 @@ async fn read(
     snapshot: Snapshot,
     may_advance: bool,
 ) -> Attempt<Served> {
-    let last_ddl = gateway.ledger.catalog().last_ddl;
-    let request = Request {
-        point: ReadPoint {
-            snapshot,
-            may_advance,
-            earliest: snapshot,
-            last_ddl,
-            assumed_unchanged: Vec::new(),
-        },
-        method: Method::OwnDeltas,
-        extension: Vec::new(),
-        is_own: true,
-        stats: Stats::of(Default::default(), Work::current().unwrap_or_default()),
-    };
+    let request = Request::unasked(gateway, (snapshot, may_advance), Method::OwnDeltas);
     gateway.cache.entry(definition).read(gateway, request).await
 }
 

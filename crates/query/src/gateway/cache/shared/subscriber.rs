@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tallyfold_ledger::Beat;
 use tallyfold_model::{Member, NodeId, Snapshot};
 use tallyfold_sql::sides_of;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +19,7 @@ use crate::{
     scheduled::Scheduled,
     tree::wire_bytes,
     tuning::{
+        cache::{MOST_BEATS_APART_AHEAD, SHORTEST_REFRESH_AHEAD},
         hedge::{OVERDUE, SHORT_SILENCE},
         sharing::{
             BRIEF_VALUES, CALL_BYTES, FEWEST_CALLS, LEDGER_LAG, LONGEST_GAP, LONGEST_REST,
@@ -81,6 +83,14 @@ impl Subscriber {
     /// Takes note of the calls of a refresh that has asked the workers.
     pub fn note_own_refresh(&mut self, began: Instant, calls: &[Edge]) {
         self.own.note(began, calls);
+    }
+
+    /// Whether refreshes come on nearly every beat, and take so long that it pays to begin each ahead of its queries.
+    pub fn is_pressed(&self, beat: Beat) -> bool {
+        let traffic = self.current.as_ref().map_or(&self.own, |it| &it.traffic);
+        traffic.is_known()
+            && traffic.seconds >= SHORTEST_REFRESH_AHEAD.as_secs_f32()
+            && traffic.gap_seconds <= (beat.period() * MOST_BEATS_APART_AHEAD).as_secs_f32()
     }
 
     /// The snapshot that the hub has reached, as far as is known.
