@@ -41,11 +41,7 @@ impl Ints {
             Self::Dictionary { values, codes } => {
                 codes.iter().map(|&code| values[code as usize]).collect()
             }
-            Self::Runs(runs) => {
-                let mut values = Vec::with_capacity(runs.last().map_or(0, |&(_, end)| end));
-                runs.iter().for_each(|&(value, end)| values.resize(end, value));
-                values
-            }
+            Self::Runs(runs) => spelled_out(runs, |value| value),
         }
     }
 
@@ -87,15 +83,12 @@ impl Ints {
                 are_below(&codes, end).then_some(codes)
             }
             (Self::Runs(runs), None) => {
-                let mut codes = Vec::with_capacity(runs.last().map_or(0, |&(_, end)| end));
-                for &(value, rows_end) in runs {
-                    let code = u32::try_from(value).ok().filter(|&it| (it as usize) < end);
-                    // A run without rows may have any value.
-                    if codes.len() < rows_end {
-                        codes.resize(rows_end, code?);
-                    }
-                }
-                Some(codes)
+                // A run without rows may have any value.
+                let starts = [0].into_iter().chain(runs.iter().map(|run| run.1));
+                let fits = |(&(value, rows_end), start): (&(i64, usize), usize)| {
+                    start == rows_end || u32::try_from(value).is_ok_and(|it| (it as usize) < end)
+                };
+                runs.iter().zip(starts).all(fits).then(|| spelled_out(runs, |value| value as u32))
             }
             (Self::Packed(packed), Some(rows))
                 if packed.len() <= 2 * rows.len()
@@ -164,6 +157,22 @@ impl Ints {
             }
         }
     }
+}
+
+/// The value of each row of some runs. They are written eight at a time, since the end of a short run cannot be foreseen.
+fn spelled_out<T: Copy + Default>(runs: &[(i64, usize)], convert: impl Fn(i64) -> T) -> Vec<T> {
+    const AT_ONCE: usize = 8;
+    let rows = runs.last().map_or(0, |&(_, end)| end);
+    let (mut values, mut start) = (vec![T::default(); rows + AT_ONCE], 0);
+    for &(value, end) in runs {
+        values[start..][..AT_ONCE].fill(convert(value));
+        if start + AT_ONCE < end {
+            values[start + AT_ONCE..end].fill(convert(value));
+        }
+        start = end;
+    }
+    values.truncate(rows);
+    values
 }
 
 /// Whether each row follows the one before it, as in a slice that no condition has thinned.

@@ -56,7 +56,7 @@ pub use scan::{
     Best, Buckets, Codes, Condition, Entries, Evaluated, Expression, Patch, Patched, Slice, Tile,
 };
 pub use series::{LabelSearch, Labels, PageName, PagedDictionary, SeriesDictionary};
-pub use survey::{changes, common_start, falls};
+pub use survey::{changes, common_start, falls, position_of};
 pub use uniform::is_uniform;
 
 /// No column takes more memory than this once it is decoded.

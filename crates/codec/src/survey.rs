@@ -110,6 +110,22 @@ pub fn common_start<T: PartialEq>(one: &[T], other: &[T]) -> usize {
     common
 }
 
+/// The position of the first of some values that is the sought one. It looks at sixteen at a stroke.
+#[multiversion(targets = "simd")]
+pub fn position_of(values: &[i64], sought: i64) -> Option<usize> {
+    let (whole, rest) = values.as_chunks::<16>();
+    for (nth, lanes) in whole.iter().enumerate() {
+        let mut are_equal = 0u16;
+        for (lane, &value) in lanes.iter().enumerate() {
+            are_equal |= u16::from(value == sought) << lane;
+        }
+        if are_equal != 0 {
+            return Some(nth * 16 + are_equal.trailing_zeros() as usize);
+        }
+    }
+    rest.iter().position(|&value| value == sought).map(|at| whole.len() * 16 + at)
+}
+
 /// The value that they all have, if there is one.
 pub fn only_value<T: Copy + PartialEq>(values: &[T]) -> Option<T> {
     let (&first, rest) = values.split_first()?;

@@ -187,12 +187,6 @@ impl Unpacked {
         }
     }
 
-    /// The value of a constant column, if that is stored as an integer and is not NULL.
-    pub fn only_integer(&self) -> Option<i64> {
-        let Self { values: Values::Ints(ints), nulls: None, .. } = self else { return None };
-        ints.is_constant().then(|| ints.get(0))
-    }
-
     /// Whether it is as [`Self::gather`] leaves a column.
     pub fn is_plain(&self) -> bool {
         match &self.values {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
 use arrow::{
@@ -22,6 +22,7 @@ use crate::{
     segment_handle::Segment,
     selection::{Role, Selection},
     shard::LocalShard,
+    shard_state::policy::SCANS_WORTH_A_MERGE,
     source::Source,
 };
 
@@ -180,6 +181,12 @@ impl Request {
             {
                 wanted.retain(|&at| may_have[at]);
             }
+        }
+        if selection.is_of_all_history()
+            && wanted.len() > (units.len() / 2).max(1)
+            && (segment.scans.fetch_add(1, Relaxed) + 1).is_multiple_of(SCANS_WORTH_A_MERGE)
+        {
+            self.shard.folder.may_need_maintenance.notify_one();
         }
         self.units(&stored, wanted)
     }

@@ -1,13 +1,14 @@
-//! Reads runs of small batches in the log as one block, once scans come back to them. All that is here blocks.
+//! Reads runs of batches in the log as one block, once scans come back to them. All that is here blocks.
 //!
-//! To open a batch and set up its filter takes ten times as long as to scan 200 rows, and the log may hold
-//! thousands. The block is only cached, so the log stays what it is for all other readers. A run ends
-//! where a batch's hash says so, which gives scans with other windows mostly the same runs.
+//! The log may hold thousands of batches, and each must be read, opened, filtered row by row and searched for its
+//! losers. A block has those cached, and its rows sorted by their labels. It is only cached, so the log stays what it
+//! is for all other readers. A run ends where a batch's hash says so, which gives scans with other windows mostly the
+//! same runs.
 
-use std::{hash::Hash, sync::Arc};
+use std::{hash::Hash, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use tallyfold_codec::{BatchMetadata, BatchRows, Batches, Block, BlockReader, Reader};
+use tallyfold_codec::{BatchMetadata, BatchRows, Batches, Block, BlockReader, Layout, Reader};
 use tallyfold_model::{Result, Span, TimeSpan};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
@@ -17,20 +18,26 @@ use crate::{
     blocks::{OpenBlock, Request},
     cache::{BlockId, Subject},
     compaction::{Input, decode},
+    context::StoreContext,
     index_verification::read_back,
     log::Place,
 };
 
 /// A larger copy has enough rows to be worth opening by itself.
-const SMALL_BYTES: u32 = 4 << 10;
-const SMALL_ROWS: u32 = 1024;
+const SMALL_BYTES: u32 = 64 << 10;
+const SMALL_ROWS: u32 = 8192;
 const SMALL_TEXT_BYTES: usize = 64 << 10;
-/// The newest run is unfinished, and is read batch by batch. So they must not be long.
-const USUAL_BATCHES: u64 = 48;
+/// The newest run is unfinished, and is read batch by batch. So they must not be long. A batch counts as having
+/// at least [`LIGHTEST_BATCH`] rows, and one row for each [`BYTES_A_ROW`].
+const USUAL_ROWS: u64 = 48 << 10;
+const MOST_ROWS: u64 = 128 << 10;
+const LIGHTEST_BATCH: u32 = 1024;
+const BYTES_A_ROW: u32 = 8;
 const FEWEST_BATCHES: usize = 4;
-const MOST_BATCHES: usize = 128;
-/// Making a block costs about as much as so many scans of its batches.
-const SCANS_WORTH_A_BLOCK: u32 = 2;
+/// Making a block costs about as much as one scan of its batches for each so many rows that they have,
+const ROWS_WORTH_A_SCAN: usize = 256;
+/// within these bounds.
+const SCANS_WORTH_A_BLOCK: RangeInclusive<usize> = 2..=8;
 
 /// Some batches of the log, in the ledger's order.
 pub type Run = Vec<(Batch, Place)>;
@@ -40,14 +47,15 @@ pub fn take_runs(logged: &mut Run) -> Vec<Run> {
     let is_small = |(batch, place): &mut (Batch, Place)| {
         place.length <= SMALL_BYTES && (1..=SMALL_ROWS).contains(&batch.rows)
     };
-    let (mut runs, mut run) = (Vec::new(), Run::new());
+    let (mut runs, mut run, mut rows) = (Vec::new(), Run::new(), 0);
     for (batch, place) in logged.extract_if(.., is_small) {
         let lot = xxh3_64_with_seed(&batch.id.snapshot.0.to_le_bytes(), batch.id.attempt.serial);
+        let own = u64::from(batch.rows.max(place.length / BYTES_A_ROW).max(LIGHTEST_BATCH));
+        rows += own;
         run.push((batch, place));
-        if run.len() >= FEWEST_BATCHES && lot.is_multiple_of(USUAL_BATCHES)
-            || run.len() == MOST_BATCHES
-        {
+        if run.len() >= FEWEST_BATCHES && lot % USUAL_ROWS < own || rows >= MOST_ROWS {
             runs.push(std::mem::take(&mut run));
+            rows = 0;
         }
     }
     logged.append(&mut run);
@@ -61,20 +69,23 @@ impl Request {
         let mut hasher = Xxh3Default::new();
         run.iter().for_each(|(batch, place)| (batch.id.position(), place.name()).hash(&mut hasher));
         let (folder, id) = (&self.shard.folder, hasher.digest128());
-        let (cache, shard) = (&folder.context.cache, folder.shard);
-        if !cache.has(&(shard, Subject::Run(id)))
-            && !cache.is_worth_making((shard, Subject::Scans(id)), SCANS_WORTH_A_BLOCK)?
+        let (StoreContext { cache, runs, .. }, shard) = (&*folder.context, folder.shard);
+        let batches = || run.iter().map(|(batch, _)| batch);
+        let rows = batches().map(|batch| batch.rows as usize).sum::<usize>() / run.len();
+        let (fewest, most) = SCANS_WORTH_A_BLOCK.into_inner();
+        let scans = rows.div_ceil(ROWS_WORTH_A_SCAN).clamp(fewest, most) as u32;
+        if !runs.has(&(shard, Subject::Run(id)))
+            && !cache.is_worth_making((shard, Subject::Scans(id)), scans)?
         {
             return Ok(None);
         }
-        let block = cache.get_or_make((shard, Subject::Run(id)), || {
+        let block = runs.get_or_make((shard, Subject::Run(id)), || {
             let block = self.block_of(run)?;
             let bytes = block.as_ref().map_or(0, |(head, body)| head.len() + body.len());
             Ok((block, bytes))
         })?;
         let Some((head, body)) = &*block else { return Ok(None) };
 
-        let batches = || run.iter().map(|(batch, _)| batch);
         let filters =
             self.selection.filters().filter(|it| batches().any(|own| it.touches_batch(own)));
         let filters = Vec::from_iter(filters.cloned());
@@ -105,7 +116,8 @@ impl Request {
         }
         let (folder, table) = (&self.shard.folder, self.shard.folder.table()?);
         let write_and_verify = || -> Result<_> {
-            let block = Block::laid_out(&decode(&metadata, &inputs)?, &folder.layout()?)?;
+            let layout = Layout { sorts_by_labels: true, ..folder.layout()? };
+            let block = Block::laid_out(&decode(&metadata, &inputs)?, &layout)?;
             let mut restored = Batches::new(metadata)?;
             if !read_back(&block, &mut restored)? {
                 return Ok(None);

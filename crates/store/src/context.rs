@@ -44,6 +44,8 @@ pub struct StoreContext {
     /// larger, and would drive it out.
     pub losers: Cache,
     pub patches: Cache,
+    /// The [runs of the log](crate::coalesced) as blocks. Those of a busy shard take about what its log does.
+    pub runs: Cache,
     /// The pages of marks, which grow with every correction, and would drive out the guides of point reads.
     pub pages: Cache,
     /// Those guides, and the maps of their blocks' series. A topic's take 6 B a row, and others a tenth of that.
@@ -73,6 +75,7 @@ impl StoreContext {
             cache: Cache::new(budget_bytes / 16 * 5),
             losers: Cache::new(budget_bytes / 4),
             patches: Cache::new(budget_bytes / 4 * 3),
+            runs: Cache::new(budget_bytes / 4 * 3),
             pages: Cache::new(budget_bytes / 4),
             guides: Cache::new((budget_bytes / 4).saturating_mul(5)),
             series_tables: Allowance::new(budget_bytes),

@@ -169,8 +169,8 @@ impl Folder {
     /// Has all that was worked out from the shard's rows begin again from nothing, here and, once
     /// the ledger has [heard](crate::Store::uncorrected), on every other node.
     pub fn discard_summaries(&self) -> Result<()> {
-        let StoreContext { cache, losers, patches, pages, guides, .. } = &*self.context;
-        [cache, losers, patches, pages, guides].into_iter().for_each(Cache::clear);
+        let StoreContext { cache, losers, patches, runs, pages, guides, .. } = &*self.context;
+        [cache, losers, patches, runs, pages, guides].into_iter().for_each(Cache::clear);
         let discarded = self.summaries.discard();
         self.context.damage_found.notify_one();
         discarded

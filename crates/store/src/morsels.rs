@@ -8,7 +8,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyfold_codec::Tile;
-use tallyfold_model::{Error, Result, Snapshot};
+use tallyfold_model::{Error, Result};
 
 use crate::{
     batch::Batch,
@@ -60,18 +60,14 @@ impl Morsels {
     pub(crate) fn new(request: Request, selected: Selected) -> Self {
         let Selected { segments, mut logged, passed_over } = selected;
         // A scan of only the newest batches is not repeated.
-        let selection = &request.selection;
-        let is_whole = selection.span.after == Snapshot::EMPTY && selection.delta.is_none();
+        let is_whole = request.selection.is_of_all_history();
         let runs = if is_whole { take_runs(&mut logged) } else { Vec::new() };
         let logged = logged.into_iter().map(|(batch, place)| Morsel::Logged(batch, place));
         let logged = runs.into_iter().map(Morsel::Run).chain(logged);
         let rest = (!passed_over.is_empty()).then_some(Morsel::PassedOver(passed_over));
         let has_kept_rows = request.selection.delta.iter().any(|it| !it.changed.kept.is_empty());
         let rest = rest.into_iter().chain(has_kept_rows.then_some(Morsel::Kept));
-        let is_of_all_history =
-            request.selection.delta.is_none() && request.selection.span.after == Snapshot::EMPTY;
-        let named =
-            named_values(&request.conditions, &request.schema).filter(|_| is_of_all_history);
+        let named = named_values(&request.conditions, &request.schema).filter(|_| is_whole);
         let rest =
             rest.chain(named.map(|(column, hashes)| Morsel::Unindexed(column, hashes.to_vec())));
         let queue = segments.into_iter().map(Morsel::Segment).chain(logged).chain(rest).collect();

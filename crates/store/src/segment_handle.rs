@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU32},
+    },
 };
 
 use tallyfold_host::{File, Host, lock::Mutex};
@@ -31,6 +34,8 @@ pub struct Segment {
     pub verified_units: Mutex<BTreeSet<usize>>,
     /// Whether its key index has been compared with its seal in this incarnation.
     pub is_key_index_hashed: AtomicBool,
+    /// How many scans have read most of it in this incarnation.
+    pub scans: AtomicU32,
     /// The batches that were found to be wrong, although their checksums hold.
     pub corrupt: Mutex<Vec<Batch>>,
     /// The pages that its parity could not mend at the last try, until they are sought elsewhere.
@@ -58,6 +63,7 @@ impl Segment {
             open_for_lookups: Default::default(),
             verified_units: Default::default(),
             is_key_index_hashed: Default::default(),
+            scans: Default::default(),
             corrupt: Default::default(),
             bad_pages: Default::default(),
             uncompared_since: Some(Instant::now()).into(),

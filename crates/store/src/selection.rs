@@ -84,6 +84,11 @@ impl Delta {
 }
 
 impl Selection {
+    /// Whether it begins with the shard's first batch, and is no delta.
+    pub fn is_of_all_history(&self) -> bool {
+        self.span.after == Snapshot::EMPTY && self.delta.is_none()
+    }
+
     pub fn everything(span: Span, watermark: RetentionWatermark) -> Self {
         Self {
             span,

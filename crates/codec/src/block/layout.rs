@@ -13,13 +13,22 @@ pub struct Layout {
     pub time_column: Option<usize>,
     /// The cluster's version, since replicas of two releases must lay a block out alike.
     pub version: Version,
+    /// Whether rows whose series do not repeat are sorted by their columns of few values, which then stand for
+    /// series. A filter on those drops whole runs, but the rows' order takes space.
+    pub sorts_by_labels: bool,
 }
 
 impl Layout {
     /// That of rows of which nothing is known.
     pub fn guessed(tile_rows: usize) -> Self {
         let version = VersionRange::SUPPORTED.newest;
-        Self { tile_rows, series_key: Vec::new(), time_column: None, version }
+        Self {
+            tile_rows,
+            series_key: Vec::new(),
+            time_column: None,
+            version,
+            sorts_by_labels: false,
+        }
     }
 
     /// That of a table's rows. From version 12 on, its primary key gives the series and the time.

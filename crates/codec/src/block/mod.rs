@@ -53,9 +53,11 @@ pub use write::{Block, hash_of_integer, hash_of_text};
 
 pub(crate) use head::{Axis, Zone};
 pub(crate) use offsets::Offsets;
+pub(crate) use presence::Presence;
 pub(crate) use reader::TileReader;
 pub(crate) use runs::PackedRuns;
 pub(crate) use totals::{FEWEST_ROWS_FOR_SUMS, SUMMABLE_BITS};
+pub(crate) use write::starts_of;
 
 /// No block has more rows than this, so a sum of 42-bit values over any of its rows fits 63 bits.
 pub const MOST_BLOCK_ROWS: usize = 1 << 21;

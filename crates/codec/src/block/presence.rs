@@ -124,33 +124,36 @@ impl Presence {
         let series = starts.len() - 1;
         let firsts = input.counts(series, ticks - 1)?;
         let lengths = input.counts(series, ticks)?;
-        // Few series have gaps, and no branch can foresee which.
-        let (mut gap_starts, mut with_gaps) = (vec![0u32; series + 1], vec![0u32; series + 1]);
-        let (mut total, mut count, mut fits) = (0u64, 0, true);
+        let (mut gap_starts, mut total, mut fits) = (vec![0u32; series + 1], 0u64, true);
         let bands = starts.array_windows().zip(&firsts).zip(&lengths).zip(&mut gap_starts[1..]);
-        for (at, (((&[start, end], &first), &length), gaps_end)) in (0..).zip(bands) {
+        for (((&[start, end], &first), &length), gaps_end) in bands {
             let gaps = length.wrapping_sub(end - start);
             fits &= (end - start <= length) & (first as usize + length as usize <= ticks);
             total += u64::from(gaps);
-            (*gaps_end, with_gaps[count]) = (total as u32, at);
-            count += usize::from(gaps > 0);
+            *gaps_end = total as u32;
         }
         let total = u32::try_from(total).ok().filter(|_| fits).ok_or_else(misfit)?;
         let gaps = input.counts(total as usize, ticks)?;
-        for at in with_gaps[..count].iter().map(|&at| at as usize) {
-            let own = &gaps[gap_starts[at] as usize..gap_starts[at + 1] as usize];
-            if !own.is_sorted_by(|a, b| a < b) || own[own.len() - 1] >= lengths[at] {
-                return Err(misfit());
-            }
+        // Few series have gaps, and no branch can foresee which.
+        let (mut ends, mut before, mut end) = (vec![0; gaps.len() + 1], 0, 0);
+        gap_starts.iter().zip(&lengths).for_each(|(&at, &length)| ends[at as usize] = length);
+        for (&gap, own_end) in gaps.iter().zip(ends) {
+            end = select_unpredictable(own_end > 0, own_end, end);
+            fits &= (gap < end) & ((own_end > 0) | (before < gap));
+            before = gap;
         }
+        fits.then_some(()).ok_or_else(misfit)?;
         Ok(Self::Bands { firsts, lengths, gaps, gap_starts })
     }
 
     fn of_steps(mut listed: Vec<u32>, starts: &[u32], ticks: usize) -> Result<Self> {
-        for &[start, end] in starts.array_windows() {
-            add_up(&mut listed[start as usize..end as usize], ticks)?;
+        // Series may have a row or two each, so the loop does not stop where one ends.
+        let (mut tick, mut last) = (0u32, 0);
+        for (step, is_first) in listed.iter_mut().zip(are_first(starts)) {
+            tick = select_unpredictable(is_first, 0, tick).saturating_add(*step);
+            (*step, last) = (tick, last.max(tick));
         }
-        Ok(Self::Listed(listed))
+        if (last as usize) < ticks { Ok(Self::Listed(listed)) } else { Err(misfit()) }
     }
 
     /// The tick of each row. `starts` has the first row of each series, and then the end.
@@ -224,11 +227,17 @@ fn add_up(steps: &mut [u32], ticks: usize) -> Result<()> {
     if (tick as usize) < ticks { Ok(()) } else { Err(misfit()) }
 }
 
+/// Whether each row is the first of its series, and then `true`.
+fn are_first(starts: &[u32]) -> Vec<bool> {
+    let mut are_first = vec![false; starts[starts.len() - 1] as usize + 1];
+    starts.iter().for_each(|&start| are_first[start as usize] = true);
+    are_first
+}
+
 /// The steps of all rows, from those of the series' first rows and those of the others.
 fn read_apart(input: &mut Reader, starts: &[u32], ticks: usize) -> Result<Vec<u32>> {
     let rows = starts[starts.len() - 1] as usize;
-    let mut are_first = vec![false; rows + 1];
-    starts.iter().for_each(|&start| are_first[start as usize] = true);
+    let are_first = are_first(starts);
     let series = are_first[..rows].iter().filter(|&&is_first| is_first).count();
     let both = [input.counts(series, ticks)?, input.counts(rows - series, ticks)?].concat();
     let mut firsts = 0;

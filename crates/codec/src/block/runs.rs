@@ -174,17 +174,21 @@ impl PackedRuns {
         };
         let bytes = part.slice(part.len() - input.remaining()..);
 
-        let (mut end, mut offsets) = (0, Vec::with_capacity(widths.len()));
-        let most_rows = if packing.has_groups { GROUP_VALUES } else { usize::MAX };
-        for mut rows in lengths {
-            let mut is_left = rows > 0 || !packing.has_groups;
-            while is_left {
-                let (count, width) = (rows.min(most_rows), widths[offsets.len()]);
-                offsets.push(end as u32);
-                end += packing::packed_bytes(count, width);
-                rows -= count;
-                is_left = rows > 0;
+        // Each group's count of rows becomes its offset. Only the last group of a series may be short.
+        let mut offsets: Vec<u32> = match &first_groups {
+            None => lengths.map(|rows| rows as u32).collect(),
+            Some(firsts) => {
+                let mut counts = vec![GROUP_VALUES as u32; widths.len()];
+                for (rows, &end) in lengths.zip(&firsts[1..]).filter(|(rows, _)| *rows > 0) {
+                    counts[end as usize - 1] = ((rows - 1) % GROUP_VALUES + 1) as u32;
+                }
+                counts
             }
+        };
+        let mut end = 0;
+        for (offset, &width) in offsets.iter_mut().zip(&widths) {
+            let count = std::mem::replace(offset, end as u32);
+            end += packing::packed_bytes(count as usize, width);
         }
         if end + WINDOW_BYTES != bytes.len() {
             return Err(corrupt("its runs do not fit it"));

@@ -14,6 +14,8 @@ const SAMPLE_BATCHES: usize = 4;
 const MOST_SPARSE_KEYS: usize = 4;
 /// Series that never come back must have this many rows on average.
 const SHORTEST_LONE_RUN: usize = 4;
+/// A scan spends about as long on a series as on this many of its rows.
+const LONG_RUN: usize = 128;
 
 pub struct Series {
     /// The columns that all rows of a series agree in.
@@ -32,6 +34,32 @@ impl Series {
 
     pub fn len(&self) -> usize {
         self.first_rows.len()
+    }
+
+    pub fn has_long_runs(&self) -> bool {
+        self.len() * LONG_RUN <= self.of_row.len()
+    }
+
+    /// The tuples of as many columns as still make [long runs](Self::has_long_runs), those with the fewest
+    /// values first.
+    pub fn of_labels<'a>(
+        columns: impl Iterator<Item = (usize, &'a Comparable<'a>)>,
+        rows: usize,
+    ) -> Option<Self> {
+        let number = |codes: &[&Comparable]| Numbering::of(codes, rows, rows / LONG_RUN);
+        let alone =
+            columns.filter_map(|(column, codes)| Some((number(&[codes])?.len(), column, codes)));
+        let mut alone = Vec::from_iter(alone);
+        alone.sort_by_key(|&(values, ..)| values);
+        let (mut columns, mut labels, mut joint) = (Vec::new(), Vec::new(), None);
+        for (_, column, codes) in alone {
+            if let Some(finer) = number(&[&labels[..], &[codes]].concat()) {
+                joint = Some(finer);
+                columns.push(column);
+                labels.push(codes);
+            }
+        }
+        joint.map(|joint| Self::placed(columns, &places_by_labels(&joint, &labels), joint))
     }
 
     /// The series of some batches, if they have any. Each of `columns` is given with its position. They are
@@ -78,13 +106,17 @@ impl Series {
             true => places_by_labels(&numbering, &codes[..count]),
             false => places_in_the_ring(&numbering, ticks),
         };
+        Some(Self::placed(chosen[..count].to_vec(), &places, numbering))
+    }
+
+    fn placed(columns: Vec<usize>, places: &[u32], numbering: Numbering) -> Self {
         let mut first_rows = vec![0; numbering.len()];
         for (&place, row) in places.iter().zip(numbering.first_rows) {
             first_rows[place as usize] = row;
         }
         let mut of_row = numbering.of_row;
         of_row.iter_mut().for_each(|number| *number = places[*number as usize]);
-        Some(Self { columns: chosen[..count].to_vec(), first_rows, of_row })
+        Self { columns, first_rows, of_row }
     }
 }
 

@@ -52,7 +52,7 @@ pub struct Totals {
 
 impl Totals {
     /// The totals of consecutive runs with these lengths, unless the values are too large to sum.
-    pub(crate) fn of_runs(
+    pub fn of_runs(
         values: &[i64],
         nulls: Option<&NullBuffer>,
         lengths: &[u32],

@@ -88,7 +88,10 @@ impl<'a> Matrix<'a> {
 
         let varying =
             codes.iter().enumerate().filter(|&(at, _)| !are_constant[at] && Some(at) != time);
-        let found = Series::find(varying, &layout.series_key, &batches.ranges, &ticks);
+        let mut found = Series::find(varying.clone(), &layout.series_key, &batches.ranges, &ticks);
+        if layout.sorts_by_labels && found.as_ref().is_none_or(Series::has_long_runs) {
+            found = Series::of_labels(varying, batches.rows());
+        }
         let time_of_ticks = time.filter(|_| is_time_regular && found.is_some());
         // Without series the rows keep their order, so a batch cannot be split by time.
         let ticks = if found.is_some() { ticks } else { Ticks::by_batch(batches) };
@@ -249,7 +252,7 @@ impl<'a> Matrix<'a> {
 }
 
 /// The first position of each of some consecutive runs, and then the end of the last.
-pub(super) fn starts_of(lengths: impl Iterator<Item = u32>) -> Vec<u32> {
+pub fn starts_of(lengths: impl Iterator<Item = u32>) -> Vec<u32> {
     let mut end = 0u32;
     let ends = lengths.map(|length| {
         end = end.saturating_add(length);

@@ -45,6 +45,11 @@ impl Entries {
         self.stretch.evaluate(&self.tile, expression, self.picks(), self.places.len())
     }
 
+    /// Whether a column may have stored totals for them.
+    pub fn may_have_totals(&self, column: usize, wanted: Total) -> bool {
+        self.are_whole && self.tile.has_totals(column, self.axis, wanted)
+    }
+
     /// The stored totals of a column for each entry, if there are such.
     pub fn stored_totals(&self, column: usize, wanted: Total) -> Option<Arc<Totals>> {
         self.are_whole.then_some(())?;

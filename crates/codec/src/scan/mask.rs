@@ -10,10 +10,14 @@ use std::{
 use tallyfold_model::Result;
 
 use super::{
+    passing::WORD_BITS,
     patch::{Patch, Patched},
     runs::Runs,
 };
-use crate::block::{TileReader, Totals};
+use crate::{
+    block::{TileReader, Totals},
+    packing,
+};
 
 /// A mask is sparse if it has at most one row in so many.
 const SPARSE_ONE_IN: usize = 4;
@@ -22,15 +26,52 @@ pub(super) struct Mask {
     pub patch: Box<dyn Patch>,
     /// Its rows, which a scan of nothing but totals never needs.
     ranges: OnceLock<Vec<Range<u32>>>,
+    holes: OnceLock<Holes>,
     pub is_sparse: bool,
     /// What the patch has given so far. A tile that is read in slices asks for it again and again.
     pub totals: Mutex<Vec<(Patched, Option<Arc<Totals>>)>>,
 }
 
+/// A bit for each of some rows, which is set if the row is masked. A word of zeros follows.
+pub(super) struct Holes(Vec<u64>);
+
+impl Holes {
+    fn none(rows: usize) -> Self {
+        Self(vec![0; rows / WORD_BITS + 2])
+    }
+
+    /// The bits of a row and of those after it.
+    #[inline(always)]
+    fn from(&self, row: usize) -> u64 {
+        let [low, high] = [self.0[row / WORD_BITS], self.0[row / WORD_BITS + 1]].map(u128::from);
+        ((high << WORD_BITS | low) >> (row % WORD_BITS)) as u64
+    }
+
+    /// Sets the bits of some rows. `bits` gives those of one of them and of the rows after it.
+    #[inline(always)]
+    fn set(&mut self, rows: Range<usize>, bits: impl Fn(usize) -> u64) {
+        let mut row = rows.start;
+        while row < rows.end {
+            let count = (rows.end - row).min(WORD_BITS);
+            let placed = u128::from(bits(row) & packing::mask(count as u8)) << (row % WORD_BITS);
+            self.0[row / WORD_BITS] |= placed as u64;
+            self.0[row / WORD_BITS + 1] |= (placed >> WORD_BITS) as u64;
+            row += WORD_BITS;
+        }
+    }
+
+    /// Takes them out of a bitmap that begins at the `first` row.
+    pub fn clear(&self, first: usize, bitmap: &mut [u64]) {
+        let rows = (first..).step_by(WORD_BITS);
+        bitmap.iter_mut().zip(rows).for_each(|(word, row)| *word &= !self.from(row));
+    }
+}
+
 impl Mask {
     pub fn new(patch: Box<dyn Patch>, tile_rows: usize) -> Self {
         let is_sparse = patch.rows() * SPARSE_ONE_IN <= tile_rows;
-        Self { patch, ranges: OnceLock::new(), is_sparse, totals: Mutex::default() }
+        let (ranges, holes, totals) = Default::default();
+        Self { patch, ranges, holes, is_sparse, totals }
     }
 
     fn ranges(&self) -> &[Range<u32>] {
@@ -86,6 +127,23 @@ impl Mask {
         }
         tile.note_work(kept.series.len());
         kept
+    }
+
+    /// Its rows among those of some runs, which are counted from the first of the first run.
+    pub fn holes_among(&self, starts: &[u32], runs: &Runs) -> Holes {
+        let all = self.holes.get_or_init(|| {
+            let mut all = Holes::none(starts[starts.len() - 1] as usize);
+            let ranges = self.ranges().iter();
+            ranges.for_each(|it| all.set(it.start as usize..it.end as usize, |_| u64::MAX));
+            all
+        });
+        let (mut holes, mut taken) = (Holes::none(runs.rows()), 0);
+        for (series, run) in runs.iter() {
+            let first = starts[series] as usize + run.start;
+            holes.set(taken..taken + run.len(), |row| all.from(first + row - taken));
+            taken += run.len();
+        }
+        holes
     }
 
     /// Which of some rising positions it leaves.

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use multiversion::multiversion;
 
-const WORD_BITS: usize = u64::BITS as usize;
+pub(super) const WORD_BITS: usize = u64::BITS as usize;
 
 /// The rows that have passed so far, of runs that are offered in order.
 #[derive(Default)]
@@ -28,16 +28,36 @@ impl Passed {
     pub fn add(&mut self, bitmap: &[u64], lengths: &[u32]) -> &[u32] {
         let start = self.rows.len();
         push_set_bits(bitmap, self.offered, &mut self.rows);
-        let mut later = &self.rows[start..];
-        for &length in lengths {
-            self.offered += length;
-            let candidates = &later[..later.len().min(length as usize)];
-            let count = candidates.partition_point(|&row| row < self.offered);
-            self.counts.push(count as u32);
-            later = &later[count..];
-        }
+        self.offered += push_counts(bitmap, lengths, &mut self.counts);
         &self.rows[start..]
     }
+}
+
+/// Appends how many bits are set in each of some consecutive runs, and returns their whole length.
+#[multiversion(targets = "simd")]
+fn push_counts(bitmap: &[u64], lengths: &[u32], counts: &mut Vec<u32>) -> u32 {
+    let mut ranks = vec![0; bitmap.len() + 1];
+    (0..bitmap.len()).for_each(|at| ranks[at + 1] = ranks[at] + bitmap[at].count_ones());
+    let (mut end, mut before) = (0, 0);
+    counts.extend(lengths.iter().map(|&length| {
+        end += length as usize;
+        let word = bitmap.get(end / WORD_BITS).copied().unwrap_or(0);
+        let rank = ranks[end / WORD_BITS] + (word & !(u64::MAX << (end % WORD_BITS))).count_ones();
+        rank - std::mem::replace(&mut before, rank)
+    }));
+    end as u32
+}
+
+/// Those of some values whose turn is kept. It has no branch, since none could be foreseen.
+#[inline]
+pub(super) fn compacted(values: &[u32], is_kept: impl Fn(usize) -> bool) -> Vec<u32> {
+    let (mut kept, mut count) = (vec![0; values.len()], 0);
+    for (at, &value) in values.iter().enumerate() {
+        kept[count] = value;
+        count += usize::from(is_kept(at));
+    }
+    kept.truncate(count);
+    kept
 }
 
 #[multiversion(targets = "simd")]

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use tallyfold_model::Result;
 
-use crate::block::{Axis, TileReader};
+use super::passing::compacted;
+use crate::block::{Axis, Presence, TileReader};
 
 #[derive(Clone, Default)]
 pub struct Runs {
@@ -21,7 +22,7 @@ impl Runs {
         let all_lengths = tile.lengths(Axis::Series)?;
         let mut series = series.map_or_else(|| (0..all_lengths.len() as u32).collect(), Vec::from);
         if all_lengths.contains(&0) {
-            series.retain(|&series| all_lengths[series as usize] > 0);
+            series = compacted(&series, |nth| all_lengths[series[nth] as usize] > 0);
         }
         let Some(ticks) = ticks else {
             let lengths = series.iter().map(|&series| all_lengths[series as usize]).collect();
@@ -31,6 +32,15 @@ impl Runs {
         let presence = tile.presence()?;
         let starts = tile.series_starts()?;
         let stretches = ticks.chunk_by(|a, b| a + 1 == *b);
+        if let Presence::Listed(of_row) = presence
+            && of_row.len() < all_lengths.len() * stretches.clone().count()
+        {
+            let mut is_wanted = vec![false; tile.head().batches.len()];
+            ticks.iter().for_each(|&tick| is_wanted[tick as usize] = true);
+            return Ok(Self::row_by_row(tile, &series, starts, |row| {
+                is_wanted[of_row[row] as usize]
+            }));
+        }
         let stretches: Vec<Range<u32>> = stretches.map(|it| it[0]..it[it.len() - 1] + 1).collect();
         let mut runs = Self::default();
         let mut skipped = Vec::new();
@@ -55,6 +65,27 @@ impl Runs {
         }
         tile.note_work(skipped.len());
         Ok(Self { skipped: Some(skipped), ..runs })
+    }
+
+    /// The wanted rows of some series that have few.
+    fn row_by_row(
+        tile: &TileReader,
+        series: &[u32],
+        starts: &[u32],
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Self {
+        let mut runs = Self::with_capacity(series.len());
+        for &series in series {
+            let (start, end) = (starts[series as usize], starts[series as usize + 1]);
+            let mut first = 0;
+            for row in (start..end).filter(|&row| !is_wanted(row as usize)) {
+                runs.push(series, first..row - start);
+                first = row - start + 1;
+            }
+            runs.push(series, first..end - start);
+        }
+        tile.note_work(runs.series.len());
+        runs
     }
 
     /// No runs yet, and space for so many to be [pushed](Self::push).

@@ -9,11 +9,11 @@ use arrow::{array::ArrayRef, buffer::NullBuffer};
 use tallyfold_model::Result;
 
 use super::{
-    Codes, Entries, Evaluated, Expression, best::Picked, expression::Operand, mask::Mask,
-    passing::Passed, runs::Runs, stretch::Stretch,
+    Codes, Condition, Entries, Evaluated, Expression, best::Picked, expression::Operand,
+    mask::Mask, passing::Passed, runs::Runs, stretch::Stretch,
 };
 use crate::{
-    block::{Axis, Level, TileReader, Total, Totals},
+    block::{Axis, Level, TileReader, Total, Totals, starts_of},
     unpacked::Unpacked,
 };
 
@@ -57,6 +57,29 @@ impl Slice {
         entries.places.retain(|&series| lengths[series as usize] > 0);
         entries.counts = entries.places.iter().map(|&series| lengths[series as usize]).collect();
         Self::of(entries, runs).filtered()
+    }
+
+    /// The same of any runs, but for the rows of a sparse mask. A first condition that is a range cannot fail, so it
+    /// drops those rows with its own. That spares cutting the runs into pieces.
+    pub(super) fn masked(
+        tile: Arc<TileReader>,
+        runs: Runs,
+        mask: &Mask,
+        stretch: Arc<Stretch>,
+    ) -> Result<Self> {
+        let starts = tile.series_starts()?;
+        if let [first @ Condition { range: Some(_), .. }, rest @ ..] = &stretch.conditions[..]
+            && !runs.is_empty()
+        {
+            let holes = mask.holes_among(starts, &runs);
+            let entries = Entries { stretch: stretch.clone(), ..entries_of(tile.clone(), &runs) };
+            let mut slice = Self::of(entries, runs.clone());
+            if slice.filter_by_range(first, Some(holes))? {
+                return rest.iter().try_for_each(|it| slice.filter(it)).map(|()| slice);
+            }
+        }
+        let runs = mask.cut(&tile, starts, &runs);
+        Self::new(tile, runs, stretch)
     }
 
     /// The same of all the rows of a tile of one series, but for those of a sparse mask. The conditions come first,
@@ -241,7 +264,16 @@ impl Slice {
     /// A column's value in each row, or in some of the rows.
     pub fn column(&self, column: usize, rows: Option<&[u32]>) -> Result<ArrayRef> {
         self.tile().note_work(WORK_PER_ENTRY * rows.map_or(self.rows, <[u32]>::len));
-        self.kept(column)?.pick(rows)
+        let tile = self.tile();
+        match (rows, tile.level(column)) {
+            (Some(rows), Level::Series) if rows.len() <= self.entries.places.len() => {
+                let starts = starts_of(self.entries.counts.iter().copied());
+                let entry_of = |row: &u32| starts.partition_point(|start| start <= row) - 1;
+                let series = rows.iter().map(|row| self.entries.places[entry_of(row)]);
+                tile.column(column)?.pick(Some(&Vec::from_iter(series)))
+            }
+            _ => self.kept(column)?.pick(rows),
+        }
     }
 
     /// A column's value in each row, if it is stored as integers. Anything may lie under a NULL.

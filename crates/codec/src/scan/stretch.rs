@@ -11,8 +11,11 @@ use hashbrown::HashMap;
 use tallyfold_model::Result;
 
 use super::{
-    Codes, Condition, Evaluated, Expression, condition::truths, expression::Operand,
-    passing::unless_all, series_values::SeriesValues,
+    Codes, Condition, Evaluated, Expression,
+    condition::truths,
+    expression::Operand,
+    passing::{compacted, unless_all},
+    series_values::SeriesValues,
 };
 use crate::{
     block::{Axis, Level, TileReader, Total},
@@ -172,14 +175,12 @@ impl Stretch {
             if let (Some(range), &[column]) = (&condition.range, condition.test.columns())
                 && let Some(bounds) = tile.totals(column, Axis::Series, Total::Bounds)
             {
-                let may_pass = |&at: &u32| {
-                    bounds.least[at as usize] <= *range.end()
-                        && *range.start() <= bounds.greatest[at as usize]
+                let some = series.unwrap_or_else(|| (0..bounds.least.len() as u32).collect());
+                let may_pass = |nth: usize| {
+                    let at = some[nth] as usize;
+                    (bounds.least[at] <= *range.end()) & (*range.start() <= bounds.greatest[at])
                 };
-                series = Some(match series {
-                    Some(some) => some.iter().copied().filter(may_pass).collect(),
-                    None => (0..bounds.least.len() as u32).filter(may_pass).collect(),
-                });
+                series = Some(compacted(&some, may_pass).into());
             }
         }
         series

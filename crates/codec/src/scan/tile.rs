@@ -464,10 +464,7 @@ impl Tile {
             {
                 Slice::patched(reader, runs, mask.clone(), stretch)
             }
-            Some(mask) => {
-                let runs = mask.cut(&reader, reader.series_starts()?, &runs);
-                Slice::new(reader, runs, stretch)
-            }
+            Some(mask) => Slice::masked(reader, runs, mask, stretch),
         };
         if self.runs.as_ref().is_some_and(Runs::is_empty) {
             self.begin_next_stretch();
@@ -496,14 +493,13 @@ fn decided(reader: &TileReader, condition: &Condition) -> Option<bool> {
 /// Clears `passes` for each series or tick that fails a condition, and says whether it could tell.
 /// It cannot if the test fails on any of them, for that one may have no row that gets so far.
 fn narrow(reader: &TileReader, condition: &Condition, passes: &mut [bool]) -> bool {
-    // The time of a copy is one integer, and to run an expression on that takes as long as a thousand rows do.
+    // To run an expression takes as long as to compare a thousand integers.
     if let (Some(range), &[column]) = (&condition.range, condition.test.columns())
-        && reader.level(column) == Level::Constant
-        && let Some(only) = reader.column(column).ok().and_then(|it| it.only_integer())
+        && let Some(values) = reader.column(column).ok().and_then(|it| it.gather(None).ok())
+        && let Some((values, None)) = values.integers()
     {
-        if !range.contains(&only) {
-            passes.fill(false);
-        }
+        let values = passes.iter_mut().zip(values.iter().cycle());
+        values.for_each(|(passes, value)| *passes &= range.contains(value));
         return true;
     }
     let Ok(tested) = Stretch::default().evaluate(reader, &condition.test, None, passes.len())

@@ -45,7 +45,7 @@ fn unmasked(slice: &Slice, mask: &[Range<u32>]) -> Vec<u32> {
 
 #[test]
 fn a_mask_takes_just_its_rows_out_of_slices_and_their_totals() {
-    for seed in 0..60 {
+    for seed in 0..160 {
         let shape = Shape::any(seed);
         let batches = shape.batches(seed);
         let block = open(&write(&batches, 1 << 19).unwrap(), &batches[0]);

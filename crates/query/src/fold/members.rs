@@ -118,19 +118,17 @@ impl Members {
     }
 
     fn insert(&mut self, group: usize, numbers: &[u32]) {
-        let mut single_rows = 0;
+        let mut singles = Vec::new();
         self.change(group, |set| {
             for stretch in numbers.chunk_by(|a, b| a + 1 == *b) {
                 match *stretch {
                     [first, _, _, .., last] => _ = set.insert_range(first..=last),
-                    _ => {
-                        stretch.iter().for_each(|&number| _ = set.insert(number));
-                        single_rows += stretch.len();
-                    }
+                    _ => singles.extend(stretch.iter().copied()),
                 }
             }
+            set.extend(&singles);
         });
-        self.single_rows += single_rows;
+        self.single_rows += singles.len();
     }
 
     pub fn include(&mut self, group: usize, more: &RoaringBitmap) {

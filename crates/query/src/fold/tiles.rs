@@ -35,6 +35,8 @@ pub const TEXT_BYTES_A_SLICE: usize = 32 << 20;
 const MOST_TEXT_BYTES: usize = 128 << 20;
 /// Where groups have this many rows in a slice, sorting the rows by group costs less than it saves.
 const ROWS_WORTH_SORTING: usize = 4;
+/// A state that holds values tidies them between runs, so those are joined only up to about this length.
+const ROWS_ADDED_AT_ONCE: u32 = 512;
 
 /// Turns values into the numbers under which a state keeps them.
 pub type Numbering<'a> = &'a dyn Fn(&ArrayRef) -> Result<ArrayRef>;
@@ -227,8 +229,11 @@ impl TileFold<'_> {
         let rows = local.merge(counted(runs.counts().to_vec()));
         let group_of_run = LazyCell::new(|| local.of_each());
         let group_of_row = LazyCell::new(|| slice.spread(group_of_run.iter().copied()));
+        let joined = LazyCell::new(|| joined_runs(&group_of_run, runs.counts(), u32::MAX));
         for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
-            if let Some(digest) =
+            if let Some(totals) = argument.totals_of_rows(slice, || &joined.1)? {
+                add_totals(state, &joined.0, &totals);
+            } else if let Some(digest) =
                 argument.digest(runs, &self.texts, |it| argument.totals(slice, it))?
             {
                 digest.add_to(state, &local, &rows)?;
@@ -238,7 +243,9 @@ impl TileFold<'_> {
             } else if let StateColumn::Summaries(states) = state
                 && let Some(column) = argument.value.as_column()
                 && slice.visit_integers(column, |at, integers| {
-                    states.add_runs(&group_of_run[at.clone()], &runs.counts()[at], integers);
+                    let (groups, lengths) = (&group_of_run[at.clone()], &runs.counts()[at]);
+                    let (groups, lengths) = joined_runs(groups, lengths, ROWS_ADDED_AT_ONCE);
+                    states.add_runs(&groups, &lengths, integers);
                 })?
             {
                 continue;
@@ -322,6 +329,22 @@ impl Argument<'_> {
             None => None,
         };
         best.as_ref().unwrap_or(slice).totals_of(self.value, wanted)
+    }
+
+    /// Those totals of runs with some other lengths, if they must be taken from the rows of a measure anyway.
+    fn totals_of_rows<'a>(
+        &self,
+        slice: &Slice,
+        lengths: impl FnOnce() -> &'a Vec<u32>,
+    ) -> Result<Option<Totals>> {
+        let is_fit = |&(column, wanted): &(usize, Total)| {
+            slice.level(self.value) == Level::Row
+                && !slice.entries().may_have_totals(column, wanted)
+        };
+        let fit = self.value.as_column().zip(self.totals_wanted()).filter(is_fit);
+        let Some((column, wanted)) = fit else { return Ok(None) };
+        let integers = slice.integers(column)?;
+        Ok(integers.and_then(|(values, nulls)| Totals::of_runs(values, nulls, lengths(), wanted)))
     }
 
     /// A few rows of each run, if this state wants only the best. One whose value is NULL does not count,
@@ -413,6 +436,21 @@ impl Digest {
         }
         Ok(())
     }
+}
+
+/// The groups and the lengths of some runs, once neighbours of one group are one. A run that has `enough` rows takes no more.
+fn joined_runs(groups: &[usize], lengths: &[u32], enough: u32) -> (Vec<usize>, Vec<u32>) {
+    let (mut joined_groups, mut joined_lengths) = (Vec::new(), Vec::<u32>::new());
+    for (&group, &length) in groups.iter().zip(lengths) {
+        match joined_lengths.last_mut() {
+            Some(last) if *last < enough && joined_groups.last() == Some(&group) => *last += length,
+            _ => {
+                joined_groups.push(group);
+                joined_lengths.push(length);
+            }
+        }
+    }
+    (joined_groups, joined_lengths)
 }
 
 /// A long value that many rows share is written out for a few of them at a time.

@@ -181,9 +181,12 @@ pub fn ranges(rows: &RoaringBitmap) -> Vec<Range<u32>> {
         return runs.map(|run| *run.start()..run.end() + 1).collect();
     }
     let mut ranges = Vec::<Range<u32>>::with_capacity(rows.len() as usize);
-    rows.iter().for_each(|row| match ranges.last_mut() {
-        Some(last) if last.end == row => last.end += 1,
-        _ => ranges.push(row..row + 1),
-    });
+    let (mut rows, mut some) = (rows.iter(), [0; 256]);
+    while let some @ [_, ..] = rows.next_many(&mut some) {
+        some.iter().for_each(|&row| match ranges.last_mut() {
+            Some(last) if last.end == row => last.end += 1,
+            _ => ranges.push(row..row + 1),
+        });
+    }
     ranges
 }

@@ -15,7 +15,7 @@ mod audit;
 mod erasure;
 mod expiry;
 mod losses;
-mod policy;
+pub mod policy;
 mod quarantine;
 mod readmissions;
 mod removals;

@@ -4,8 +4,9 @@
 //! *full* segment is never merged again. Late batches go into the newest segment like any others, so
 //! they never cause an old one to be rewritten. Under a steady load a row is written by its flush and
 //! by one merge, or by two if batches are small. In a [burst](crate::burst) it is written once.
+//! Segments that are scanned again and again are merged sooner, once the scans have lost what that costs.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use tallyfold_model::Span;
 
@@ -18,6 +19,9 @@ const MERGED_SIZE: u64 = 64;
 /// Segments that together are smaller than one full flush cost little to merge, and have runs too
 /// short to compress. They are merged as soon as there are this many.
 const TRICKLE_FAN_IN: usize = 4;
+/// A scan pays for every series of every segment. So many scans of a row's segment cost about as much more, for that
+/// being apart from a larger one, as it costs all holders to write the row again.
+pub const SCANS_WORTH_A_MERGE: u32 = 64;
 
 impl ShardState {
     /// A span that should be written now. In order of need: a damaged segment whose batches are all
@@ -94,11 +98,13 @@ impl ShardState {
     }
 
     /// The span of the most segments that should be merged, from the first on. The largest of them
-    /// must be a small share of the whole, so that each rewrite of a row moves it up a tier.
+    /// must be a small share of the whole, so that each rewrite of a row moves it up a tier, unless
+    /// scans have paid for the merge.
     fn merge_from(&self, segments: &[&Arc<Segment>], config: &StoreConfig) -> Option<Span> {
         let mut batches = 0u64;
         let mut weight = 0u64;
         let mut largest = 0.0;
+        let (mut scanned, mut most_scanned) = (0u64, 0);
         let mut best = None;
         for (count, segment) in (1..).zip(segments) {
             let metadata = &segment.metadata;
@@ -113,7 +119,10 @@ impl ShardState {
             let is_trickle = total <= 1.0 / MERGED_SIZE as f64;
             let fan_in = if is_trickle { TRICKLE_FAN_IN } else { config.merge_fan_in };
             let makes_a_tier = count >= fan_in && total >= (fan_in / 4).max(2) as f64 * largest;
-            if makes_a_tier || total >= 0.75 {
+            let own = metadata.weight.saturating_mul(segment.scans.load(Relaxed).into());
+            (scanned, most_scanned) = (scanned.saturating_add(own), most_scanned.max(own));
+            let has_paid = (scanned - most_scanned) / u64::from(SCANS_WORTH_A_MERGE) > weight;
+            if makes_a_tier || has_paid || total >= 0.75 {
                 best = Some(span);
             }
         }

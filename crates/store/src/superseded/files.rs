@@ -111,7 +111,9 @@ impl Superseded {
         pages.values_mut().for_each(|page| page.newest_in_file = page.newest);
         let recent = marks::read(&mut Reader::new(recent)).ok()?;
         let (recent_bytes, empty) = (bytes_of(&recent), State::new(&self.context, last_change));
-        let state = State { progress: Some(progress), pages, recent, recent_bytes, ..empty };
+        let newest_recent = recent.iter().map(|(&batch, marks)| (batch, marks.newest())).collect();
+        let state =
+            State { progress: Some(progress), pages, recent, recent_bytes, newest_recent, ..empty };
         Some(Checkpoint { progress, state })
     }
 
@@ -298,8 +300,10 @@ impl Superseded {
         }
         let state = &mut *self.state.lock();
         edition.into_iter().for_each(|edition| state.edition = edition);
-        let spilled = state.recent.extract_if(range, |_, _| true);
-        state.recent_bytes -= spilled.map(|(_, batch)| batch.bytes()).sum::<usize>();
+        for (batch, marks) in state.recent.extract_if(range, |_, _| true) {
+            state.recent_bytes -= marks.bytes();
+            state.newest_recent.remove(&batch);
+        }
         state.pages.insert(range.after, Page::default());
         state.pages.extend(pages);
         // Expiry empties the oldest pages one after another, and they become one.

@@ -29,7 +29,7 @@ use std::{
 };
 
 use arrow::array::RecordBatch;
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{is_out_of_descriptors, lock::Mutex};
 use tallyfold_model::{Error, Generation, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
@@ -108,6 +108,8 @@ struct State {
     pages: BTreeMap<Position, Page>,
     recent: Marks,
     recent_bytes: usize,
+    /// The last snapshot that each batch's recent marks speak of, which every scan asks for.
+    newest_recent: HashMap<Position, Snapshot>,
     changes: Changes,
     edition: Edition,
 }
@@ -131,6 +133,7 @@ impl State {
             pages: BTreeMap::new(),
             recent: Marks::new(),
             recent_bytes: 0,
+            newest_recent: HashMap::new(),
             changes,
             edition: Edition::default(),
         }
@@ -267,7 +270,7 @@ impl Superseded {
             needs.first < needs.last
                 && needs.first < page.newest
                 && (needs.first < page.newest_in_file
-                    || state.recent.get(batch).is_some_and(|it| needs.first < it.newest()))
+                    || state.newest_recent.get(batch).is_some_and(|&it| needs.first < it))
         };
         Some(batches.filter(is_changed).collect())
     }
@@ -411,6 +414,8 @@ impl Superseded {
         let state = &mut *self.state.lock();
         for (batch, new) in marks {
             state.page_of(batch).include(&new);
+            let newest = state.newest_recent.entry(batch).or_default();
+            *newest = new.newest().max(*newest);
             state.recent_bytes -= state.recent.get(&batch).map_or(0, |it| it.bytes());
             state.recent_bytes += marks::update(&mut state.recent, batch, Arc::new(new)).bytes();
         }

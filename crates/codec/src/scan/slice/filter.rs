@@ -8,7 +8,8 @@ use super::Slice;
 use crate::scan::{
     Condition,
     condition::truths,
-    passing::{Passed, bitmap_of, bitmap_within},
+    mask::Holes,
+    passing::{Passed, bitmap_of, bitmap_within, compacted},
 };
 use crate::unpacked::Unpacked;
 
@@ -26,20 +27,13 @@ impl Slice {
             }
             return Ok(());
         }
-        let (passed, tested) = match self.filter_by_range(condition)? {
-            Some((passed, tested)) => (passed, Some(tested)),
-            None => {
-                let mut passed = Passed::default();
-                let truths = truths(&self.evaluate(&condition.test)?);
-                passed.add(&bitmap_of(&truths), &self.entries.counts);
-                (passed, None)
+        if !self.filter_by_range(condition, None)? {
+            let mut passed = Passed::default();
+            let truths = truths(&self.evaluate(&condition.test)?);
+            passed.add(&bitmap_of(&truths), &self.entries.counts);
+            if passed.rows.len() < self.rows {
+                self.keep(passed);
             }
-        };
-        if passed.rows.len() < self.rows {
-            self.keep(passed);
-        }
-        if let Some(tested) = tested {
-            self.kept_columns[condition.test.columns()[0]] = tested.into();
         }
         Ok(())
     }
@@ -56,23 +50,37 @@ impl Slice {
         Ok(tile.stored_by_row(column)?.and_then(|stored| stored.runs_within(range)))
     }
 
-    /// The rows that pass and their values, if the condition is a range of integers with no NULLs.
-    fn filter_by_range(&self, condition: &Condition) -> Result<Option<(Passed, Unpacked)>> {
+    /// Drops the rows that fail a condition, and some `holes` among the rows that were taken. It says whether it
+    /// could, which is if the condition is a range of integers with no NULLs.
+    pub(super) fn filter_by_range(
+        &mut self,
+        condition: &Condition,
+        holes: Option<Holes>,
+    ) -> Result<bool> {
         let range = condition.range.as_ref().filter(|range| !range.is_empty());
         let Some((range, &column)) = range.zip(condition.test.columns().first()) else {
-            return Ok(None);
+            return Ok(false);
         };
         let mut passed = Passed::default();
         let mut passed_values = Vec::with_capacity(self.rows);
         passed.rows.reserve(self.rows);
         let mut start = 0;
         let has_integers = self.visit_integers(column, |entries, values| {
-            let rows = passed.add(&bitmap_within(values, range), &self.entries.counts[entries]);
+            let mut bitmap = bitmap_within(values, range);
+            holes.iter().for_each(|holes| holes.clear(start, &mut bitmap));
+            let rows = passed.add(&bitmap, &self.entries.counts[entries]);
             passed_values.extend(rows.iter().map(|&row| values[row as usize - start]));
             start += values.len();
         })?;
-        let tested = Unpacked::of_integers(&self.tile().block.types[column], passed_values, None);
-        Ok(has_integers.then_some((passed, tested)))
+        if has_integers {
+            if passed.rows.len() < self.rows {
+                self.keep(passed);
+            }
+            let data_type = &self.tile().block.types[column];
+            self.kept_columns[column] =
+                Unpacked::of_integers(data_type, passed_values, None).into();
+        }
+        Ok(has_integers)
     }
 
     pub(super) fn keep(&mut self, Passed { rows, counts, .. }: Passed) {
@@ -81,9 +89,8 @@ impl Slice {
             None => rows,
         };
         self.kept_columns.iter_mut().for_each(|column| drop(column.take()));
-        let mut has_rows = counts.iter().map(|&count| count > 0);
-        self.entries.places.retain(|_| has_rows.next() == Some(true));
-        self.entries.counts = counts.into_iter().filter(|&count| count > 0).collect();
+        self.entries.places = compacted(&self.entries.places, |at| counts[at] > 0);
+        self.entries.counts = compacted(&counts, |at| counts[at] > 0);
         self.entries.are_whole = false;
         self.rows = kept.len();
         self.kept = Some(kept);

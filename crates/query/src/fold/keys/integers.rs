@@ -9,7 +9,7 @@ use arrow::{
     compute::cast,
     datatypes::{DataType, Int64Type},
 };
-use tallyfold_codec::{PREFETCH_ROWS, common_start};
+use tallyfold_codec::{PREFETCH_ROWS, common_start, position_of};
 use tallyfold_model::Result;
 
 use super::{
@@ -23,8 +23,8 @@ use crate::error::OrModelError;
 const PLACES_PER_VALUE: u64 = 2;
 /// A smaller hash table stays in the cache.
 const TRAIL_FROM_VALUES: usize = 4096;
-/// How many values are read before the hash table is asked. With 48, sparse keys were slower for it.
-const NEAR: usize = 3;
+/// How many values are read before the hash table is asked. A filter may have left out most of them.
+const NEAR: usize = 96;
 /// A value that does not lie near costs as much as this many that do have saved.
 const MISS: usize = 3;
 
@@ -129,7 +129,8 @@ impl Integers {
         let (mut last, mut left) = (0, 0);
         while let Some(&value) = values.get(numbers.len()).filter(|_| trust > 0) {
             let near_to = |from: usize| {
-                (from..self.len()).take(1 + NEAR).find(|&number| self.is(number, value))
+                let near = &self.values[from..self.len().min(from + NEAR)];
+                position_of(near, value).map(|at| from + at).filter(|&it| self.is(it, value))
             };
             let near = near_to(last).or_else(|| near_to(std::mem::replace(&mut left, last)));
             trust = if near.is_some() { trust + 1 } else { trust.saturating_sub(MISS) };
@@ -146,7 +147,9 @@ impl Integers {
                 } else {
                     self.len()
                 };
-                let stretch = common_start(&values[numbers.len()..], &self.values[after..end]);
+                let (later, known) = (&values[numbers.len()..], &self.values[after..end]);
+                let goes_on = later.get(..2) == known.get(..2);
+                let stretch = if goes_on { common_start(later, known) } else { 0 };
                 numbers.extend(after as u32..(after + stretch) as u32);
                 trust += stretch;
                 last = number as usize + stretch;

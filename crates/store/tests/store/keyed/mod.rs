@@ -6,6 +6,7 @@ mod pace;
 mod points;
 mod proofs;
 mod replica;
+mod scans;
 mod shipping;
 mod stories;
 mod wholesale;
