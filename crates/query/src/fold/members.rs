@@ -126,7 +126,14 @@ impl Members {
                     _ => singles.extend(stretch.iter().copied()),
                 }
             }
-            set.extend(&singles);
+            // Each number that comes out of order would shift all the greater ones of a sparse set.
+            match singles.len() < FEWEST_ALIKE_ROWS {
+                true => set.extend(&singles),
+                false => {
+                    singles.sort_unstable();
+                    *set |= RoaringBitmap::from_iter(&singles);
+                }
+            }
         });
         self.single_rows += singles.len();
     }

@@ -22,6 +22,8 @@ use crate::{
 
 /// Rows whose every column must be read are taken so many at a time.
 const WIDE_SLICE_ROWS: usize = 1024;
+/// The losers of a smaller copy are found anew each time, and so are those of one that is read for being new.
+const CACHED_COPY_ROWS: usize = 1024;
 /// A read that names fewer than one in so many series of a block does not find the losers of the others,
 const NARROW: usize = 32;
 /// unless so many such reads have come before it.
@@ -66,7 +68,9 @@ impl Masks {
         let (cache, place) = (&folder.context.losers, (self.block.id, tile.index()));
         // The list may know nothing yet of a later batch.
         let is_later = |&batch: &u32| at < self.batches()[batch as usize].0.snapshot;
-        if matches!(self.block.id, BlockId::Copy(..)) || tile.batches().iter().any(is_later) {
+        let is_passing = matches!(self.block.id, BlockId::Copy(..))
+            && (tile.rows() < CACHED_COPY_ROWS || !self.request.selection.is_of_all_history());
+        if is_passing || tile.batches().iter().any(is_later) {
             return self.losers_of_read_rows(tile);
         }
         let subject = (folder.shard, Subject::Losers(place.0, place.1));

@@ -67,7 +67,11 @@ impl Entries {
     }
 
     pub fn numbers_at(&self, positions: Vec<usize>) -> Vec<u32> {
-        positions.into_iter().map(|position| self.numbers[position]).collect()
+        match self.numbers.len() == self.next_number as usize {
+            // No value has been forgotten, which spares a cache miss for each.
+            true => positions.into_iter().map(|position| position as u32).collect(),
+            false => positions.into_iter().map(|position| self.numbers[position]).collect(),
+        }
     }
 
     pub fn values_at(&self, positions: &[usize]) -> Result<ArrayRef> {
