@@ -44,9 +44,18 @@ It is traced only in part, from the record. One more run of that seed, with the 
 - Then `n1` and `n12`, two holders of one partition, stood still for 4 s on `archived` and `metered` while the rest was idle. Without that pause the deadline would have been met.
 - The logs do not say why. A round waits for its uncommitted copies, and a fenced one now waits for an audit, with half a second between tries. A failed check by a peer also costs up to a second, and `n12` had logged one. The build had audits, so they are not ruled out.
 
+It was taken up again later, and did not repeat. Two runs of the seed on a release build, on two cores of a busy machine, took 16.1 and 12.8 s of the 18. Both made steady progress, and no node stood still. The second logged every failed audit, and none fell into the wait.
+
+The record shows more than was first seen. Four tables waited for `n12`, not two, and all were released within a second, each at `n1` no later than at `n12`. So the cause was common to a whole node, while an audit holds up only a shard with a fenced copy. No client had written for 13 s. Two waits are common to a node:
+
+- The file of dictionaries was rewritten only 2 s after a change, whatever the deadline. That broke P32 on an idle cluster, and is [mended](../bugs/replicas/stored-dictionary-delays-an-erasure.md).
+- All of a node's plans and compactions take turns, those for its peers too. So its shards end their passes together, and a peer that it checks ends with them. `n12` had been refilled from an empty disk a minute before.
+
+The record cannot tell these apart.
+
 ## Leads
 
-- Run that seed with audits logged, and on release 0.6.
+- Run that seed on release 0.6.
 - After all voters' machines were down, a clock that is behind by just the lost time, to the second, would be believed while another voter is away.
 - Two clocks less than a second apart pass for agreed if there is no note to judge them by.
 - A note's snapshot is taken to be at most 2 s older than its time. A leader of 0.6 that was paused between the two breaks that.

@@ -19,4 +19,4 @@ It costs 16 bytes in the catalog for each run of readmitted batches. The better 
 
 **Not covered.** A copy that a released holder or a `set-aside` store gives back is not told apart. It is asked only for a readmitted batch that the asker lacks, and first only if it is on the same node.
 
-**Test.** The case, and `a_copy_from_before_a_readmission_gives_way_to_the_readmitted_one`, which also has a copy in the log and merged folders.
+**Test.** The case, and `a_copy_from_before_a_readmission_gives_way_to_the_readmitted_one`, which also has a copy in the log and merged folders. It was also tried on a keyed table with sealed epochs and a view, on folders of 0.6, with kills amid the repair. With the newer folder on all three replicas queries were refused, and a second `readmit` took it.

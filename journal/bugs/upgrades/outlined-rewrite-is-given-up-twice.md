@@ -12,4 +12,4 @@ wrong answer · several faults · P49, D89
 
 **Not covered.** If the manifest was lost before the upgrade too, nothing tells how many of the epoch's batches came before the rewrite, and the loss is named too large.
 
-**Test.** The case, and `a_rewritten_batch_of_an_old_epoch_is_given_up_once`.
+**Test.** The case, `upgrades/earlier-outline-hides-a-rewrite` for an outline of 0.5, and `a_rewritten_batch_of_an_old_epoch_is_given_up_once`.

@@ -373,21 +373,29 @@ impl Dictionaries {
     }
 
     async fn keep_writing(self, host: Host) {
-        let mut file = DictionaryFile::on(host.clone());
+        let (mut file, mut has_failed) = (DictionaryFile::on(host.clone()), false);
+        let pause = host.erasure_pause(WRITE_DELAY);
         loop {
             if !self.must_erase() {
                 self.0.has_changed.notified().await;
             }
-            sleep(WRITE_DELAY).await;
+            // An erasure with a short deadline cannot wait for pages to gather.
+            for _ in 0..WRITE_DELAY.as_millis() / pause.as_millis() {
+                sleep(pause).await;
+                if !has_failed && !self.0.state.lock().lingering.is_empty() {
+                    break;
+                }
+            }
             let dictionaries = self.clone();
             let write = move || {
-                if let Err(error) = Error::instead_of_panic(|| dictionaries.write(&mut file)) {
+                let written = Error::instead_of_panic(|| dictionaries.write(&mut file));
+                if let Err(error) = &written {
                     tracing::debug!(%error, "the dictionaries of series were not written");
                     file.distrust();
                 }
-                file
+                (file, written.is_err())
             };
-            file = host.io(write).await;
+            (file, has_failed) = host.io(write).await;
         }
     }
 
@@ -413,5 +421,22 @@ impl Dictionaries {
         state.erased = forgotten;
         state.lingering.retain(|_, count| forgotten < *count);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::MemoryMachine;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_file_is_erased_within_the_last_third_of_a_short_deadline() {
+        let host = Host::new(MemoryMachine::new(0)).with_erasure_deadline(Duration::from_secs(3));
+        let dictionaries = Dictionaries::open(&Config::default(), host).await;
+        dictionaries.0.state.lock().note_forgotten(Some(TableId(1)), Snapshot(5));
+        dictionaries.0.has_changed.notify_one();
+        sleep(Duration::from_millis(500)).await;
+        assert_eq!(dictionaries.lingering_after(TableId(1)), None);
     }
 }
