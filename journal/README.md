@@ -205,6 +205,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [rounds](rounds.md) | Top groups, `HAVING` and exact percentiles are found by thresholds, in a few rounds. | Yes |
 | [shuffle](shuffle.md) | Groups that are too many for a tree are merged by ranges of keys on many nodes. | Yes |
 | [busy-replicas](busy-replicas.md) | A busy worker declines a scan, which goes to another replica. | Yes |
+| [stragglers](stragglers.md) | A piece of a scan that is late for want of a core is repeated, and a worker that stays slow is passed over for longer and longer. | Yes |
 | [standing-questions](standing-questions.md) | A gateway keeps a dashboard's groups, and fetches only what is new. | In part. [One cache](planner.md) now does this. |
 | [crowds](crowds.md) | Nearly equal queries shared a clock reading, or one wider query. | No. See [planner](planner.md). |
 | [planner](planner.md) | One pure planner chooses a query's steps, over one cache of partials. | Yes |

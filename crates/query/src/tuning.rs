@@ -398,9 +398,12 @@ pub mod hedge {
     /// A piece of a scan is late after so many times as long as two thirds of the pieces have taken, and
     /// [`OVERDUE`] more. Workers that share cores end one after another, the last half as late again.
     pub const LATE_TIMES: u32 = 2;
-    /// Scans pass over a node that was slow for a time between these two.
+    /// A node that was slow is passed over for a time between these two.
     pub const SHORTEST_RESPITE: Duration = Duration::from_secs(2);
     pub const LONGEST_RESPITE: Duration = Duration::from_secs(64);
+    /// The next such time shrinks by this part of the time that the node keeps up. So it grows for a node
+    /// that is slow more often than every quarter of a minute.
+    pub const FORGIVEN_AT_ONE_IN: u32 = 8;
     /// The gap between probes doubles up to this.
     pub const LONGEST_GAP: Duration = Duration::from_millis(480);
     /// A node that leaves a probe unanswered for this long is out of reach.

@@ -1,4 +1,4 @@
-//! What scans do about a worker that answers its probes and makes progress, but waits long for each core.
+//! What queries do about a worker that waits long for each core, or that stalls again and again.
 
 use std::{
     sync::{
@@ -23,6 +23,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_late_piece_is_repeated_and_then_moved", || moved(&FLAT, 6).boxed_local()),
     // The merger that takes over has to find out for itself that the worker is slow.
     ("a_slow_merger_loses_its_share", || moved(&DEEP, 12).boxed_local()),
+    ("dashboards_leave_a_worker_that_keeps_stalling", || stuttering().boxed_local()),
     ("where_all_are_slow_nothing_is_repeated", || all_slow().boxed_local()),
     ("nothing_is_repeated_before_version_13", || before_finalizing().boxed_local()),
 ];
@@ -105,6 +106,27 @@ async fn moved(setup: &'static Setup, most_tries: usize) -> Result<()> {
     scans.slow_down(victim, Duration::ZERO);
     sleep(Duration::from_secs(130)).await;
     ensure!(scans.ask().await?.1.contains(&victim), "it has not come back");
+    Ok(())
+}
+
+async fn stuttering() -> Result<()> {
+    let scans = Scans::start(&FLAT, Version::V13).await?;
+    let (cluster, victim) = (&scans.cluster, scans.victim().await?);
+    let dashboard = async || {
+        let began = Instant::now();
+        let query = QueryRequest { cache: false, ..QueryRequest::new("SELECT max(v) FROM t") };
+        cluster.put_at(0, query).await.map(|_| began.elapsed())
+    };
+    let mut held_up = 0;
+    for _ in 0..60 {
+        sleep(Duration::from_millis(500)).await;
+        dashboard().await?;
+        sleep(Duration::from_millis(500)).await;
+        cluster.wires.pause(victim);
+        held_up += usize::from(dashboard().await? > STEP / 2);
+        cluster.wires.resume(victim);
+    }
+    ensure!((2..=7).contains(&held_up), "{held_up} dashboards have met a stall");
     Ok(())
 }
 

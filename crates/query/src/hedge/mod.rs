@@ -6,7 +6,7 @@
 //! it is fitter than all that have been. The first reply wins and the other calls are cancelled.
 //!
 //! A node that says it is slow is believed only if its piece of a scan is [late](pace) beside the other
-//! pieces. Later scans then give it a [respite](respites).
+//! pieces. Such a node gets a [respite](respites) from later calls, and so does one that a hedge has outrun.
 
 mod doubts;
 mod pace;
@@ -42,7 +42,8 @@ pub struct Hedger {
     host: Host,
     net: Net,
     doubts: Arc<Doubts>,
-    respites: Arc<Respites>,
+    /// From scans, and from all else. A crowded machine starves the first long before it delays the second.
+    respites: Arc<[Respites; 2]>,
     silence: Duration,
     pace: Option<Arc<Pace>>,
 }
@@ -76,11 +77,15 @@ impl Hedger {
         self.pace.iter().for_each(|pace| pace.note_done(pieces));
     }
 
-    /// Has scans pass over a node for a while, if it is a scan that it has held up.
+    /// Has calls like the current task's pass over a node for a while. Scans come back to a machine's workers
+    /// one by one, so that as many stay as it has cores for. Refreshes come back to all at once, since each
+    /// return delays every dashboard.
     pub fn note_slow(&self, node: NodeId) {
-        if is_scan() {
-            self.respites.give(node, self.host.random());
-        }
+        self.respites().give(node, if is_scan() { self.host.random() } else { 0 });
+    }
+
+    fn respites(&self) -> &Respites {
+        &self.respites[usize::from(is_scan())]
     }
 
     pub fn me(&self) -> NodeId {
@@ -99,7 +104,7 @@ impl Hedger {
         }
         match self.doubts.health(node, probe) {
             _ if self.net.is_suspect(node) => Health::Stalled,
-            Health::Fit if is_scan() && self.respites.has(node) => Health::Slow,
+            Health::Fit if self.respites().has(node) => Health::Slow,
             health => health,
         }
     }
@@ -150,7 +155,12 @@ impl Hedger {
                 Some((at, outcome)) = calls.next() => match outcome {
                     Ok(reply) => {
                         self.doubts.heard(nodes[at]);
-                        race.outrun_by(at).for_each(|(at, it)| self.doubts.note(nodes[at], probe, it));
+                        for (at, health) in race.outrun_by(at) {
+                            self.doubts.note(nodes[at], probe, health);
+                            if health == Health::Stalled {
+                                self.note_slow(nodes[at]);
+                            }
+                        }
                         return Ok((nodes[at], reply.pay()));
                     }
                     Err(error) if !error.code.is_retryable() => return Err(error),

@@ -1,8 +1,7 @@
-//! Which nodes scans pass over, because they were slow with one.
+//! Which nodes are passed over, because they have been slow.
 //!
-//! No probe can tell whether a node without a scan would be quick with one, so a respite ends by itself. It
-//! doubles if the node is soon slow again. Its length is partly chance, so the workers of one machine come
-//! back one by one, and as many stay as it has cores for.
+//! No probe can tell whether a node without work would be quick with it, or whether it will stall again in a
+//! second. So a respite ends by itself, and doubles if the node is soon slow again.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,7 +9,7 @@ use parking_lot::Mutex;
 use tallyfold_model::NodeId;
 use tokio::time::Instant;
 
-use crate::tuning::hedge::{LONGEST_RESPITE, SHORTEST_RESPITE};
+use crate::tuning::hedge::{FORGIVEN_AT_ONE_IN, LONGEST_RESPITE, SHORTEST_RESPITE};
 
 #[derive(Default)]
 pub struct Respites(Mutex<BTreeMap<NodeId, Respite>>);
@@ -24,7 +23,7 @@ struct Respite {
 impl Respite {
     /// The least of the next, which shrinks again while the node keeps up.
     fn next(&self) -> Duration {
-        (2 * self.least).saturating_sub(self.end.elapsed())
+        (2 * self.least).saturating_sub(self.end.elapsed() / FORGIVEN_AT_ONE_IN)
     }
 }
 
@@ -33,7 +32,7 @@ impl Respites {
         self.0.lock().get(&node).is_some_and(|respite| Instant::now() < respite.end)
     }
 
-    /// Begins one, unless the node has one.
+    /// Begins one, unless the node has one. `random` lengthens it by its share of the largest number.
     pub fn give(&self, node: NodeId, random: u64) {
         let (mut respites, now) = (self.0.lock(), Instant::now());
         respites.retain(|_, respite| !respite.next().is_zero());
@@ -68,7 +67,7 @@ mod tests {
         for seconds in [2, 4, 8, 16, 32, 64, 64] {
             assert_eq!(seconds_of_next().await, seconds);
         }
-        sleep(2 * LONGEST_RESPITE).await;
+        sleep(2 * FORGIVEN_AT_ONE_IN * LONGEST_RESPITE).await;
         assert_eq!(seconds_of_next().await, 2);
     }
 }
