@@ -51,6 +51,8 @@ pub(crate) struct GroupCommit {
     unprompted: Vec<Instant>,
     /// How many of the waiting requests are other replicas' ticks.
     handed_in: usize,
+    /// How many of those were timed for the beat. Where voters are far apart, that is close on the last answer.
+    on_the_beat: usize,
     /// The ticks since bypass was last considered, or judged.
     tally: Tally,
     bypass: Option<Bypass>,
@@ -93,6 +95,7 @@ impl GroupCommit {
             crowded_until: now,
             unprompted: Vec::new(),
             handed_in: 0,
+            on_the_beat: 0,
             tally: Tally::from(now),
             bypass: None,
             joined_until: now,
@@ -148,8 +151,9 @@ impl GroupCommit {
     }
 
     /// Says that one of the requests is another replica's tick. That knows better what its load is like.
-    pub fn note_handed_in(&mut self, now: Instant, is_steady: bool) {
+    pub fn note_handed_in(&mut self, now: Instant, is_on_the_beat: bool, is_steady: bool) {
         self.handed_in += 1;
+        self.on_the_beat += usize::from(is_on_the_beat);
         if is_steady {
             self.period.note_steady_elsewhere(now);
         }
@@ -195,7 +199,8 @@ impl GroupCommit {
         self.tally.requests += requests;
         let own = self.unprompted.len().saturating_sub(std::mem::take(&mut self.handed_in));
         self.period.note_unprompted(now, if was_held && self.bypass.is_none() { own } else { 0 });
-        self.tally.unprompted += self.unprompted.drain(..).len();
+        self.tally.unprompted +=
+            self.unprompted.drain(..).len().max(std::mem::take(&mut self.on_the_beat));
         let per_second = self.tally.per_second(now);
         let has_failed = !self.rest.is_zero() && self.tick() > SHORT;
         let needed = REQUESTS_PER_UNPROMPTED * self.tally.unprompted;
@@ -249,6 +254,22 @@ mod tests {
             bypassed += u32::from(group_commit.is_bypassing(answered + tick));
         }
         assert!(bypassed < 10, "{bypassed} of 10,000 beats");
+    }
+
+    #[test]
+    fn a_far_leader_does_not_take_the_ticks_of_gateways_for_clients_that_wait() {
+        let (ms, start) = (Duration::from_millis, Instant::now());
+        let mut group_commit = GroupCommit::new(ms(100), start);
+        group_commit.align(Beat::new(start, ms(70)));
+        for left in (0..100).map(|beat| start + ms(70) * beat) {
+            group_commit.note_answer(left + ms(36));
+            for _gateway in 0..3 {
+                group_commit.note_handed_in(left + ms(62), true, true);
+                group_commit.note_request(left + ms(62));
+            }
+            group_commit.note_tick(left + ms(70), 3, true);
+            assert!(!group_commit.is_bypassing(left + ms(70)));
+        }
     }
 
     #[test]

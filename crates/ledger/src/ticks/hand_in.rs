@@ -121,7 +121,8 @@ pub(crate) fn serve(node: &Arc<Node>) {
             };
             if lane == Lane::Regular {
                 let is_steady = matches!(urgency, Urgency::OnTheBeat { is_steady: true });
-                node.ticks.group_commit.lock().note_handed_in(arrived, is_steady);
+                let is_on_the_beat = matches!(urgency, Urgency::OnTheBeat { .. });
+                node.ticks.group_commit.lock().note_handed_in(arrived, is_on_the_beat, is_steady);
             }
             let reply = match nonce {
                 Some(nonce) => {
