@@ -21,7 +21,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [sealing](sealing.md) | Workers keep old batches' records in manifests, and the ledger keeps a digest and a filter. | Yes |
 | [admission](admission.md) | One rule admits a commit, and one lookup tells an identity's state. | Yes |
 | [statuses-in-memory](statuses-in-memory.md) | A replica keeps each shard's recent records in memory, and queries share one list of statuses. | Yes |
-| [reads-before-the-entry](reads-before-the-entry.md) | A read gets the snapshot before its tick's entry, so a refresh serves two ticks. | Yes |
+| [reads-before-the-entry](reads-before-the-entry.md) | A read gets the snapshot before its tick's entry, so a refresh serves two ticks. | Yes, but a slow refresh now [begins ahead](latency-between-sites.md). |
 | [catching-up-by-files](catching-up-by-files.md) | A replica that is behind the log borrows a near one's files, which the leader approves. | Yes |
 | [audits](audits.md) | A replica is whole only once its batches agree with the ledger's count and digest. | Yes |
 | [what-the-ledger-deletes](what-the-ledger-deletes.md) | It lists each place where the ledger deletes, with the evidence that it needs. | A record |
@@ -53,6 +53,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [transport](transport.md) | Calls use our own framing over TCP, since gRPC's envelope outweighs most messages. | Yes |
 | [small-messages](small-messages.md) | Small messages share packets, and are coded against the last of their kind. | In part. The [beat](one-beat-for-a-batch.md) has changed. |
 | [one-beat-for-a-batch](one-beat-for-a-batch.md) | Under a steady load, batches and queries share a beat of 100 ms. | Yes |
+| [latency-between-sites](latency-between-sites.md) | Between far sites a lone batch is copied at once, claims skip the beat, and slow refreshes begin ahead of their queries. | Yes |
 | [fixed-costs](fixed-costs.md) | It tried to cut the CPU of a request, a tick and a wake-up. | In part, [brought back](fewer-wake-ups.md) |
 | [fewer-wake-ups](fewer-wake-ups.md) | A page is made when it can leave, and a busy worker does its chores in strides. | Yes |
 | [link-time-optimisation](link-time-optimisation.md) | The release is built without either. Link-time optimisation gains nothing at the full scale, and a guided build saves about a seventh but needs two builds and a further tool. | Yes |
