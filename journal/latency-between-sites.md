@@ -53,6 +53,7 @@ In two runs side by side on 18 nodes, all bytes were 233.5 KB/s before and 226.6
 
 With the leader frozen for 0.6 s, a worker took over. The ledger then made 230 entries a second in place of 14, for as long as the run lasted, and headers took 120 KB/s in place of 46.
 At this distance the gateways' ticks arrive 26 ms after the leader's last answer, so they all seemed to come from clients that wait, and a leader without clients of its own began one bypass after another. Ticks that were timed for the beat now count as they do between near sites.
+Side by side after such a move, all bytes were 322 KB/s without that and 249 with it. The medians were then 145 ms for writes and 105 for dashboards, against 140 and 102 where the hub leads.
 
 That is not what the full size showed, where a gateway took over and both medians stayed 30 ms higher. **That case was not reproduced,** but the table above accounts for it.
 
