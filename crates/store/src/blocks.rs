@@ -73,6 +73,10 @@ struct StoredBatches {
 }
 
 impl StoredSegment {
+    pub fn of(source: Arc<Source>) -> Arc<Self> {
+        Arc::new(Self { fingerprint: source.segment.fingerprint, source, batches: OnceLock::new() })
+    }
+
     pub fn block_id(&self, at: usize) -> BlockId {
         BlockId::Unit(self.fingerprint, at)
     }
@@ -134,8 +138,7 @@ impl Request {
         if self.selection.is_overtaken_by(folder.shard_state.lock().removals.erasing()) {
             return Err(folder.overtaken());
         }
-        let fingerprint = segment.fingerprint;
-        Ok(Arc::new(StoredSegment { source, fingerprint, batches: OnceLock::new() }))
+        Ok(StoredSegment::of(source))
     }
 
     /// Some units of a segment, which are in order.

@@ -30,7 +30,7 @@ use crate::{
     peers::SharedPeers,
     quarantine::Quarantine,
     recovery::ROOT,
-    resolver::{expect, keep_resolved},
+    resolver::{expect, keep_resolved, prepare_guides},
     segment::SegmentMetadata,
     shard::LocalShard,
 };
@@ -249,7 +249,7 @@ async fn compact(
     is_quiet: bool,
 ) -> Result<bool> {
     let folder = &shard.folder;
-    let _permit = folder.context.compacting.lock().await;
+    let permit = folder.context.compacting.lock().await;
     let mut claim = shard.segments.span_in_compaction.lock().await;
     let to_trim = trimming.as_ref().map(|it| it.span);
     let chosen = shard.io(move |shard| shard.segments.choose_span(to_trim, &sizes, is_quiet));
@@ -283,7 +283,11 @@ async fn compact(
         {
             shard_state.note_vetted(&segment);
         }
-        Ok(true)
+        Result::<_>::Ok(())
     };
-    shard.io(put_to_use).await
+    shard.io(put_to_use).await?;
+    drop((claim, permit));
+    // Damage has been reported, and a guide that is lacking is made when it is needed.
+    let _ = prepare_guides(shard, span).await;
+    Ok(true)
 }

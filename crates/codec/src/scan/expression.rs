@@ -103,6 +103,26 @@ impl Expression {
         Self { composite: Some(Arc::new(composite)), ..self }
     }
 
+    /// An expression that replaces each of its values by another.
+    pub fn mapped(
+        &self,
+        map: impl Fn(&ArrayRef) -> Result<ArrayRef> + Clone + Send + Sync + 'static,
+    ) -> Self {
+        let after = |first: Arc<Function>| -> Arc<Function> {
+            let map = map.clone();
+            Arc::new(move |columns, count| {
+                let evaluated = first(columns, count)?.without_unused()?;
+                Ok(Evaluated { values: map(&evaluated.values)?, ..evaluated })
+            })
+        };
+        let whole = self.clone();
+        let function = after(Arc::new(move |columns, count| whole.apply_coded(columns, count)));
+        let composite = self.composite.as_ref().map(|it| {
+            Arc::new(Composite { parts: it.parts.clone(), function: after(it.function.clone()) })
+        });
+        Self { function: Some(function), composite, affine_in: Vec::new(), ..self.clone() }
+    }
+
     /// The same expression, which is known to be a·x + b in each of these columns, as is each of its steps.
     /// Whether it is NULL may depend on its other columns and on whether x is, and on nothing else.
     pub fn affine_in(self, columns: Vec<usize>) -> Self {

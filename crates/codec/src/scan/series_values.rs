@@ -10,7 +10,7 @@ use tallyfold_model::Result;
 use super::{Codes, Evaluated, Expression};
 use crate::{block::TileReader, lazy::Rows, unpacked::Unpacked};
 
-/// A tile that wants fewer than one in so many of the series computes its own.
+/// A tile that wants fewer than one in so many of the series computes its own, unless all are known.
 const WANTED_ONE_IN: usize = 8;
 /// So does one whose expression may read or give more text than this for all of them.
 const MOST_TEXT_BYTES: usize = 32 << 20;
@@ -32,7 +32,7 @@ impl SeriesValues {
         of_all: impl FnOnce() -> Result<Evaluated>,
     ) -> Option<Evaluated> {
         let series = tile.block.head.series;
-        if expression.as_column().is_some() || count * WANTED_ONE_IN < series {
+        if expression.as_column().is_some() {
             return None;
         }
         let lock = || self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
@@ -41,7 +41,9 @@ impl SeriesValues {
             known if let Some((_, all)) = known.iter().find(|it| it.0.is(expression)) => {
                 return all.as_ref().map(pick);
             }
-            known if known.len() >= MOST_EXPRESSIONS => return None,
+            known if known.len() >= MOST_EXPRESSIONS || count * WANTED_ONE_IN < series => {
+                return None;
+            }
             _ => {}
         }
         let texts = expression.columns().iter().map(|&column| tile.block.longest_text(column));

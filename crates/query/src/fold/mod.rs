@@ -37,7 +37,7 @@ pub use row_layout::RowLayout;
 pub use selection::{Selected, Selection};
 pub use subtraction::Doubts;
 pub use tail::Tail;
-pub use tiles::{Argument, Numbering, TEXT_BYTES_A_SLICE, TextMeter, TileFold};
+pub use tiles::{Argument, TEXT_BYTES_A_SLICE, TextMeter, TileFold};
 
 use crate::error::OrModelError;
 

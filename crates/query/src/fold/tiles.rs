@@ -38,14 +38,10 @@ const ROWS_WORTH_SORTING: usize = 4;
 /// A state that holds values tidies them between runs, so those are joined only up to about this length.
 const ROWS_ADDED_AT_ONCE: u32 = 512;
 
-/// Turns values into the numbers under which a state keeps them.
-pub type Numbering<'a> = &'a dyn Fn(&ArrayRef) -> Result<ArrayRef>;
-
 /// One state, and what it is given.
 pub struct Argument<'a> {
     pub kind: Kind,
     pub value: &'a Expression,
-    pub numbering: Option<Numbering<'a>>,
     /// See [`super::Need::ranked_columns`].
     pub ranked_columns: Option<[usize; 2]>,
 }
@@ -383,7 +379,7 @@ impl Argument<'_> {
         let values = entries.evaluate(self.value)?;
         if self.kind != Kind::Count {
             texts.note(&values.values)?;
-            return self.numbered(values).map(|values| Some(Digest::Values(values)));
+            return Ok(Some(Digest::Values(values)));
         }
         let Some(nulls) = values.values.logical_nulls() else { return Ok(Some(Digest::EveryRow)) };
         let mut counts = entries.counts().to_vec();
@@ -410,19 +406,11 @@ impl Argument<'_> {
 
     /// Each row's value as the state takes it.
     fn values(&self, slice: &Slice) -> Result<Evaluated> {
-        if self.numbering.is_none() && self.value.as_column().is_some() {
+        if self.value.as_column().is_some() {
             let values = slice.values(self.value)?;
             return Ok(Evaluated { values, codes: Codes::Own, count: slice.rows() });
         }
-        self.numbered(slice.evaluate(self.value)?)
-    }
-
-    /// Some values as the state takes them.
-    fn numbered(&self, values: Evaluated) -> Result<Evaluated> {
-        let Some(numbering) = self.numbering else { return Ok(values) };
-        // Only a value that some row has is sure to have a number.
-        let values = values.without_unused()?;
-        Ok(Evaluated { values: numbering(&values.values)?, ..values })
+        slice.evaluate(self.value)
     }
 }
 

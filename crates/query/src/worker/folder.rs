@@ -10,10 +10,7 @@ use tallyfold_summary::Kind;
 
 use super::{AggregationBypass, dictionary::KeyDictionary};
 use crate::{
-    fold::{
-        Argument, Cells, Numbering, RowFolding, Selected, TEXT_BYTES_A_SLICE, Tail, TextMeter,
-        TileFold,
-    },
+    fold::{Argument, Cells, RowFolding, Selected, TEXT_BYTES_A_SLICE, Tail, TextMeter, TileFold},
     plan::{GroupPlan, Plan},
 };
 
@@ -27,13 +24,25 @@ pub struct Folder {
     pub plan: Arc<GroupPlan>,
     /// For each state, the key dictionary whose numbers it is kept in, if it is.
     pub dictionaries: Vec<Option<Arc<KeyDictionary>>>,
+    /// What each state is given of a tile. A scan so numbers a block's series once for all its tiles.
+    pub arguments: Arc<[Expression]>,
     /// Unless this is `Never`, its cells have a tail.
     pub aggregation_bypass: AggregationBypass,
 }
 
 impl Folder {
     pub fn new(groups: &Arc<GroupPlan>, dictionaries: Vec<Option<Arc<KeyDictionary>>>) -> Self {
-        Self { plan: groups.clone(), dictionaries, aggregation_bypass: AggregationBypass::Never }
+        let numbered =
+            |(value, dictionary): (&Expression, &Option<Arc<KeyDictionary>>)| match dictionary
+                .clone()
+            {
+                Some(dictionary) => value.mapped(move |values| dictionary.numbers(values)),
+                None => value.clone(),
+            };
+        let values = groups.inputs[groups.types.keys.len()..].iter();
+        let arguments = values.zip(&dictionaries).map(numbered).collect();
+        let (plan, aggregation_bypass) = (groups.clone(), AggregationBypass::Never);
+        Self { plan, dictionaries, arguments, aggregation_bypass }
     }
 
     pub fn empty(&self) -> Result<Cells> {
@@ -104,20 +113,13 @@ impl Folder {
         tile: &mut Tile,
         most_rows: usize,
     ) -> Result<()> {
-        let GroupPlan { inputs, types, selection, ranked_columns, .. } = &*self.plan;
-        let arguments = &inputs[keys.len()..];
-        let numberings = self.dictionaries.iter().map(|dictionary| {
-            dictionary.as_ref().map(|dictionary| |values: &ArrayRef| dictionary.numbers(values))
+        let GroupPlan { types, selection, ranked_columns, .. } = &*self.plan;
+        let states = self.arguments.iter().zip(&types.states).zip(ranked_columns);
+        let arguments = states.map(|((value, &(kind, _)), &ranked_columns)| Argument {
+            ranked_columns,
+            kind,
+            value,
         });
-        let numberings: Vec<_> = numberings.collect();
-        let states = arguments.iter().zip(&types.states).zip(&numberings).zip(ranked_columns);
-        let arguments =
-            states.map(|(((value, &(kind, _)), numbering), &ranked_columns)| Argument {
-                ranked_columns,
-                kind,
-                value,
-                numbering: numbering.as_ref().map(|it| it as Numbering),
-            });
         let fold = TileFold {
             keys,
             arguments: arguments.collect(),

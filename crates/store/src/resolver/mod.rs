@@ -20,6 +20,7 @@ mod corrections;
 mod election;
 mod finds;
 mod foresight;
+mod guides;
 mod outcome;
 mod pace;
 mod points;
@@ -41,6 +42,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use self::rows::{Stop, each_block, stops_of};
 pub use self::{
     foresight::{Expected, expect},
+    guides::prepare_guides,
     pace::note_committed,
     proof::has_series,
     rivals::{each_version, rivals},

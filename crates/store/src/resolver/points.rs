@@ -1,23 +1,21 @@
 //! Looks for keys in one copy or one segment, by [point reads](tallyfold_codec::BlockGuide). It blocks.
 
-use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use tallyfold_codec::{
-    BlockGuide, BlockReader, CopyPoints, IntegerSet, PointReader, Tile, Value, hash_of_integer,
-};
-use tallyfold_model::{Error, Result};
+use tallyfold_codec::{CopyPoints, IntegerSet, PointReader, Value, hash_of_integer};
+use tallyfold_model::Result;
 
 use super::{
     finds::Finds,
+    guides::GuidedUnit,
     search::{Search, Sought},
 };
 use crate::{
     batch::Batch,
     blocks::{Request, StoredSegment},
-    cache::Subject,
     key::{Key, SeriesSieve, series_of},
     segment_handle::Segment,
-    series_map::{WantedSeries, keys_of, places_in},
+    series_map::WantedSeries,
 };
 
 /// More series than this take longer to look up in a key index than the units take to open.
@@ -166,38 +164,13 @@ impl Search<'_> {
         Probe { keys, series }: &mut Probe,
         finds: &mut Finds,
     ) -> Result<bool> {
-        let (source, columns, id) = (&stored.source, self.rows.columns, stored.block_id(at));
-        let (folder, unit, opened) = (&source.folder, &source.units()?[at], OnceCell::new());
-        let open = || {
-            let open = || {
-                source.verify_unit(at, |_| true)?;
-                let (head, body) = source.block(unit)?;
-                let block = BlockReader::untyped(&head, body)?;
-                let misfit = || Error::corrupt("a block has other batches than its segment lists");
-                (block.batches() == unit.places.len()).then_some(block).ok_or_else(misfit)
-            };
-            opened.get_or_init(open).clone()
-        };
-        let read = || {
-            Tile::all_of(&open()?, None, &[])?.first().map_or(Ok(None), |it| keys_of(it, columns))
-        };
-        let Some(places) = places_in(folder, id, series, read)? else {
-            return Ok(false);
-        };
+        let (source, columns) = (&stored.source, self.rows.columns);
+        let (unit, guided) = (&source.units()?[at], GuidedUnit::new(stored, at, columns));
+        let Some(places) = guided.places(series)? else { return Ok(false) };
         if places.iter().all(|&(_, nth)| finds.finished.contains(&keys[nth])) {
             return Ok(true);
         }
-        // A guide costs several scans of its block, and a long history has more of them than the cache holds.
-        let (cache, subject) = (&folder.context.guides, (folder.shard, Subject::Guide(id)));
-        let misses = (folder.shard, Subject::MissedGuides(id));
-        if !cache.has(&subject) && !cache.is_worth_making(misses, 0)? {
-            return Ok(false);
-        }
-        let guide = cache.get_or_make(subject, || {
-            let guide = BlockGuide::of(&open()?, columns.integer, columns.time)?;
-            let bytes = guide.as_ref().map_or(0, BlockGuide::heap_bytes);
-            Ok((guide, bytes))
-        })?;
+        let (guide, open) = (guided.guide()?, || guided.block());
         let Some(guide) = &*guide else { return Ok(false) };
 
         let (body, micros, mut points) = (source.body(unit), columns.micros_a_time, Vec::new());

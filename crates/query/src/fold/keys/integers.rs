@@ -108,10 +108,12 @@ impl Integers {
             }
             Lookup::Paged(pages) => pages.find_each(values),
             Lookup::Hashed(index) => {
-                let mut numbers = self.follow(index, values);
-                let rest = &values[numbers.len()..];
-                let hashes = Vec::from_iter(rest.iter().map(|&value| mix(value as u64)));
-                numbers.extend(index.find_each(&hashes, |row, number| self.is(number, rest[row])));
+                let (mut numbers, mut rest) = self.follow(index, values);
+                rest.extend(numbers.len()..values.len());
+                numbers.resize(values.len(), ABSENT);
+                let hashes = Vec::from_iter(rest.iter().map(|&row| mix(values[row] as u64)));
+                let found = index.find_each(&hashes, |nth, it| self.is(it, values[rest[nth]]));
+                rest.into_iter().zip(found).for_each(|(row, number)| numbers[row] = number);
                 numbers
             }
         };
@@ -121,23 +123,26 @@ impl Integers {
         numbers
     }
 
-    /// The numbers of the first values, for as long as each mostly lies just beyond the one before.
-    fn follow(&self, index: &Index, values: &[i64]) -> Vec<u32> {
-        let mut numbers = Vec::with_capacity(values.len());
+    /// The numbers of the first values, for as long as each mostly lies just beyond the one before, and the rows
+    /// that it has passed over. Those are better looked up together.
+    fn follow(&self, index: &Index, values: &[i64]) -> (Vec<u32>, Vec<usize>) {
+        let (mut numbers, mut passed_over) = (Vec::with_capacity(values.len()), Vec::new());
         let mut trust = if self.len() < TRAIL_FROM_VALUES { 0 } else { 8 * MISS };
-        // A value that was left out at first has a late number. After it, the rest go on from where they `left`.
-        let (mut last, mut left) = (0, 0);
+        let mut last = 0;
         while let Some(&value) = values.get(numbers.len()).filter(|_| trust > 0) {
-            let near_to = |from: usize| {
-                let near = &self.values[from..self.len().min(from + NEAR)];
-                position_of(near, value).map(|at| from + at).filter(|&it| self.is(it, value))
-            };
-            let near = near_to(last).or_else(|| near_to(std::mem::replace(&mut left, last)));
+            let near = position_of(&self.values[last..self.len().min(last + NEAR)], value);
+            let near = near.map(|at| last + at).filter(|&it| self.is(it, value));
             trust = if near.is_some() { trust + 1 } else { trust.saturating_sub(MISS) };
-            let number = near.map_or_else(
-                || index.find(mix(value as u64), |it| self.is(it, value)),
-                |number| number as u32,
-            );
+            let has_lost_trail = passed_over.last().is_some_and(|row| row + 1 == numbers.len());
+            let number = match near {
+                Some(number) => number as u32,
+                None if has_lost_trail => index.find(mix(value as u64), |it| self.is(it, value)),
+                // A value that was left out at first has a late number, and the rest go on as before.
+                None => {
+                    passed_over.push(numbers.len());
+                    ABSENT
+                }
+            };
             numbers.push(number);
             if number != ABSENT {
                 // The series of a block come in the same order in each of its tiles.
@@ -155,7 +160,7 @@ impl Integers {
                 last = number as usize + stretch;
             }
         }
-        numbers
+        (numbers, passed_over)
     }
 
     #[inline(always)]
