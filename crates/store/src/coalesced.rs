@@ -24,8 +24,8 @@ use crate::{
 };
 
 /// A larger copy has enough rows to be worth opening by itself.
-const SMALL_BYTES: u32 = 64 << 10;
-const SMALL_ROWS: u32 = 8192;
+const SMALL_BYTES: u32 = 256 << 10;
+const SMALL_ROWS: u32 = 32 << 10;
 const SMALL_TEXT_BYTES: usize = 64 << 10;
 /// The newest run is unfinished, and is read batch by batch. So they must not be long. A batch counts as having
 /// at least [`LIGHTEST_BATCH`] rows, and one row for each [`BYTES_A_ROW`].

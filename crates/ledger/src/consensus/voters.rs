@@ -85,12 +85,12 @@ async fn take_step(
     metrics: &RaftMetrics<Types>,
     leading_since: Instant,
 ) -> Result<()> {
-    let health = |member| health(node, layout, metrics, member, leading_since);
+    let voters = metrics.membership_config.voter_ids().collect();
+    let health = |member| health(node, layout, (metrics, &voters), member, leading_since);
     if let Some(change) = next_change(layout, metrics, health) {
         tracing::info!(%change, "changing the ledger's replicas");
         return make(incarnation, metrics, change).await;
     }
-    let voters = metrics.membership_config.voter_ids().collect();
     let workers = workers_to_promote(layout, &voters, health);
     if !workers.is_empty() {
         node.submit(workers.iter().copied().map(Command::Promote).collect()).await?;
@@ -156,12 +156,12 @@ fn is_current(metrics: &RaftMetrics<Types>, replica: NodeId) -> bool {
 fn health(
     node: &Node,
     layout: &Layout,
-    metrics: &RaftMetrics<Types>,
+    (metrics, voters): (&RaftMetrics<Types>, &BTreeSet<NodeId>),
     replica: NodeId,
     leading_since: Instant,
 ) -> Health {
     let silence = last_heard(metrics, replica).map_or(leading_since.elapsed(), |at| at.elapsed());
-    let is_voter = metrics.membership_config.voter_ids().any(|voter| voter == replica);
+    let is_voter = voters.contains(&replica);
     // A spare that has acknowledged the layout was alive when that freed a vote.
     let may_vote = is_voter || matched(metrics, replica) >= Some(layout.version.0);
     let keeps_ledger = layout.members.get(&replica).is_some_and(|it| it.roles.keeps_ledger());
