@@ -42,7 +42,7 @@ The second line's one partition is overloaded too, and its slow run was not trac
 Sixteen would need four times the old link for rows that do not compress, or time out.
 
 **One cost is not traced.** In the phase `backfill` on nine nodes, live writes had a p99 of 350, 315 and 322 ms, against 228, 267 and 269, and a median of 163 against 157. Dashboards were the same.
-That history has only 800 batches, so both of a producer's are now in flight together, and the runs were so short that each live batch was its producer's first. That is the suspect, rather than the nodes.
+That history has only 800 batches, so both of a producer's are now in flight together, and the runs were so short that each live batch was its producer's first. One run each of the old client with new nodes, and of the new client with old ones, had 283 and 337 ms, so it seems to follow the client.
 
 ## Not done
 
