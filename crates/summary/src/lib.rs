@@ -22,9 +22,11 @@
 //! This crate must not know about SQL, disks or the network.
 
 mod arg_extreme;
+mod bits;
 mod comoments;
 mod count;
 mod distinct;
+mod even_sample;
 mod exact;
 mod extreme;
 mod frames;

@@ -21,7 +21,7 @@
 //! but the blurs of both now weigh on fewer rows. Once they pass rows/165 the state is spent, which
 //! for one that came over the wire is after about 4% of its rows have been deleted, or 6% corrected.
 
-use std::{borrow::Cow, mem};
+use std::{borrow::Cow, cmp::min_by_key, mem};
 
 use arrow::{array::ArrayRef, datatypes::DataType};
 use tallyfold_codec::{Reader, Writer};
@@ -29,7 +29,7 @@ use tallyfold_model::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Remainder, Statistic,
+    Remainder, Statistic, even_sample,
     histogram::{Entry, Histogram},
     summary::Summary,
     value::{Raw, Value},
@@ -249,6 +249,30 @@ impl<V: Value> Summary for Quantiles<V> {
         }
     }
 
+    /// A state with a blur and no sample is followed by its [short form](even_sample).
+    fn encode_briefly(states: &[&Self], writer: &mut Writer) {
+        let (mut forms, mut rest) = (Vec::new(), Vec::new());
+        for &state in states {
+            let is_thinned = state.blur_squared > 0 && state.removed.is_none();
+            rest.push(match is_thinned.then(|| even_sample::write(&state.sample.entries())) {
+                Some(Some(form)) => {
+                    forms.extend(form);
+                    Cow::Owned(Self { blur_squared: state.blur_squared, ..Self::default() })
+                }
+                _ => Cow::Borrowed(state),
+            });
+        }
+        if forms.is_empty() {
+            return Self::encode(states, writer);
+        }
+        // Columns are shorter if the values have a common step, or many groups the same ones.
+        let (mut plain, mut brief) = (Writer::new(), Writer::new());
+        Self::encode(states, &mut plain);
+        Self::encode(&Vec::from_iter(rest.iter().map(AsRef::as_ref)), &mut brief);
+        brief.raw(&forms);
+        writer.raw(&min_by_key(plain, brief, Writer::len).into_bytes());
+    }
+
     fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>> {
         let samples = Histogram::decode(groups, reader)?.into_iter();
         let marked = wire::read_counts(groups, reader)?;
@@ -256,11 +280,14 @@ impl<V: Value> Summary for Quantiles<V> {
             0 => Vec::new().into_iter(),
             count => Histogram::decode(count, reader)?.into_iter(),
         };
-        let state = |(sample, mark): (_, u64)| {
+        let state = |(mut sample, mark): (Histogram<V>, u64)| {
+            if sample.is_empty() && mark > 0 && mark & 1 == 0 {
+                sample = Histogram::of(even_sample::read(reader)?);
+            }
             let removed = if mark & 1 == 1 { removed.next().map(Box::new) } else { None };
-            Self { sample, blur_squared: square(mark >> 1), removed }
+            Ok(Self { sample, blur_squared: square(mark >> 1), removed })
         };
-        Ok(samples.zip(marked).map(state).collect())
+        samples.zip(marked).map(state).collect()
     }
 
     fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef> {

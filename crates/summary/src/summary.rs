@@ -86,6 +86,11 @@ pub trait Summary: Default + Clone + Send + Sync + 'static {
     /// Writes many groups at once, by column: like numbers stand together, and compress.
     fn encode(states: &[&Self], writer: &mut Writer);
 
+    /// The same for a [lightened](Self::lightened) copy, in forms that need version 13.
+    fn encode_briefly(states: &[&Self], writer: &mut Writer) {
+        Self::encode(states, writer);
+    }
+
     /// Reads that many groups. Whatever it accepts must be safe to merge and to finish.
     fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>>;
 

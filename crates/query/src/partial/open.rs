@@ -62,6 +62,8 @@ pub struct Outgoing {
     pub tallies: Vec<Vec<Tally>>,
     /// The rows of other groups, in the place of their states; or no columns at all.
     pub rows: Vec<ArrayRef>,
+    /// Whether the states may take the forms of version 13.
+    pub is_brief: bool,
 }
 
 impl Outgoing {
@@ -106,7 +108,10 @@ impl Outgoing {
         }
         let listed = Vec::from_iter(groups.clone());
         for (states, tallies) in self.states.iter().zip(&self.tallies) {
-            states.encode(&listed, out);
+            match self.is_brief {
+                true => states.encode_briefly(&listed, out),
+                false => states.encode(&listed, out),
+            }
             write_tallies(tallies.get(groups.clone()).unwrap_or_default(), out);
         }
         Ok(())
@@ -378,6 +383,8 @@ impl OpenGroups {
             subsets: Vec::new(),
             tallies: self.tallies_of(&groups),
             rows: Vec::new(),
+            // A merged sample has no one weight.
+            is_brief: false,
         })
     }
 

@@ -70,6 +70,7 @@ pub struct Export {
     pub salt: u64,
     pub allowance: Allowance,
     pub trials: Trials,
+    pub has_v13: bool,
 }
 
 impl Export {
@@ -278,8 +279,14 @@ impl Export {
         let rows = news.rows_of(&picked(open, &passed))?;
         let (open, in_whole) = (picked(open, &folded), picked(in_whole, &folded));
         let keys = news.keys().columns(&open)?;
-        let mut outgoing =
-            Outgoing { keys, states: Vec::new(), subsets: Vec::new(), tallies: Vec::new(), rows };
+        let mut outgoing = Outgoing {
+            keys,
+            states: Vec::new(),
+            subsets: Vec::new(),
+            tallies: Vec::new(),
+            rows,
+            is_brief: self.has_v13,
+        };
         for state in 0..news.states().len() {
             // A revision works on whole sets.
             let subsets = revise.is_none().then_some(&mut outgoing.subsets);

@@ -222,6 +222,7 @@ impl Folding<'_> {
             salt,
             allowance,
             trials,
+            has_v13: self.worker.net.versions().has(Version::V13),
         }))
     }
 

@@ -10,7 +10,10 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::wire;
+use crate::{
+    bits::{BitsIn, BitsOut},
+    wire,
+};
 
 const SLOT_BITS: u32 = 14;
 const LEVEL_BITS: u32 = 6;
@@ -80,7 +83,7 @@ pub fn write(coupons: &HashSet<Coupon>, writer: &mut Writer) {
 /// The inverse of [`write`].
 pub fn read(reader: &mut Reader) -> Result<Vec<Coupon>> {
     let count = reader.count()?;
-    let mut bits = BitsIn { bytes: reader.bytes()?, at: 0 };
+    let mut bits = BitsIn::new(reader.bytes()?);
     let (low_bits, mut slot) = (rice_bits(count), 0);
     let mut next = || {
         slot += bits.unary()? << low_bits | bits.binary(low_bits)?;
@@ -88,53 +91,4 @@ pub fn read(reader: &mut Reader) -> Result<Vec<Coupon>> {
         (slot < SLOTS && level <= TOP_LEVEL.into()).then(|| Coupon::new(slot, level))
     };
     (0..count).map(|_| next().ok_or_else(|| Error::corrupt("a coupon does not decode"))).collect()
-}
-
-#[derive(Default)]
-struct BitsOut {
-    bytes: Vec<u8>,
-    at: usize,
-}
-
-impl BitsOut {
-    /// That many zeros, and a one.
-    fn unary(&mut self, number: usize) {
-        self.at += number;
-        self.binary(1, 1);
-    }
-
-    fn binary(&mut self, number: usize, width: u32) {
-        let (first, shifted) = (self.at / 8, (number % (1 << width)) << (self.at % 8));
-        self.at += width as usize;
-        self.bytes.resize(self.at.div_ceil(8), 0);
-        self.bytes[first..].iter_mut().zip(shifted.to_le_bytes()).for_each(|(to, new)| *to |= new);
-    }
-}
-
-struct BitsIn<'a> {
-    bytes: &'a [u8],
-    at: usize,
-}
-
-impl BitsIn<'_> {
-    fn unary(&mut self) -> Option<usize> {
-        let start = self.at;
-        loop {
-            match self.bytes.get(self.at / 8)? >> (self.at % 8) {
-                0 => self.at += 8 - self.at % 8,
-                rest => {
-                    self.at += rest.trailing_zeros() as usize + 1;
-                    return Some(self.at - start - 1);
-                }
-            }
-        }
-    }
-
-    fn binary(&mut self, width: u32) -> Option<usize> {
-        let start = self.at;
-        self.at += width as usize;
-        let bytes = self.bytes.get(start / 8..self.at.div_ceil(8))?;
-        let number = bytes.iter().rfold(0, |above, &byte| above << 8 | usize::from(byte));
-        Some((number >> (start % 8)) % (1 << width))
-    }
 }

@@ -61,6 +61,7 @@ pub(super) trait AnyColumn: Any + Send + Sync {
     fn discard_known(&mut self, known: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
     fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn>;
     fn encode(&self, groups: &[usize], writer: &mut Writer);
+    fn encode_briefly(&self, groups: &[usize], writer: &mut Writer);
     fn decode(&mut self, groups: usize, reader: &mut Reader) -> Result<()>;
     fn finish(&self, statistic: &Statistic, input: &DataType, groups: &[usize])
     -> Result<ArrayRef>;
@@ -356,6 +357,10 @@ impl<S: Summary> AnyColumn for Column<S> {
 
     fn encode(&self, groups: &[usize], writer: &mut Writer) {
         S::encode(&self.pick(groups), writer);
+    }
+
+    fn encode_briefly(&self, groups: &[usize], writer: &mut Writer) {
+        S::encode_briefly(&self.pick(groups), writer);
     }
 
     fn decode(&mut self, groups: usize, reader: &mut Reader) -> Result<()> {

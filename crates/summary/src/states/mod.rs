@@ -217,7 +217,12 @@ impl States {
         self.column.encode(groups, writer);
     }
 
-    /// The inverse of [`Self::encode`]: the groups are numbered from 0, as they were written.
+    /// The same for a [lightened](Self::lightened) copy, in forms that need version 13 and are never stored.
+    pub fn encode_briefly(&self, groups: &[usize], writer: &mut Writer) {
+        self.column.encode_briefly(groups, writer);
+    }
+
+    /// The inverse of either: the groups are numbered from 0, as they were written.
     pub fn decode(
         kind: Kind,
         input: &DataType,

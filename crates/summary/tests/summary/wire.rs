@@ -67,6 +67,38 @@ fn each_group_keeps_its_budget_of_bytes() {
 }
 
 #[test]
+fn a_brief_sample_is_the_same_state_in_fewer_bytes() {
+    let tied: fn(&mut Random) -> i64 = |random| random.random_range(0..2000i64).pow(3) / 8_000_000;
+    let outlying: fn(&mut Random) -> i64 =
+        |random| watt_hours(random) - (i64::from(random.random_bool(0.01)) << 44);
+    let stepped: fn(&mut Random) -> i64 = |random| watt_hours(random) * 1_000_000;
+    let wide: fn(&mut Random) -> i64 = |random| random.random();
+    let shapes =
+        [(watt_hours as _, 0.7), (tied, 0.8), (outlying, 0.8), (stepped, 1.0), (wide, 1.0)];
+    for (value, most) in shapes {
+        for (groups, rows_each) in [(1, 100_000), (5, 5_000), (3, 20)] {
+            let all = Vec::from_iter(0..groups);
+            let sent = grouped(Kind::Quantiles, groups, rows_each, value).lightened(&all, None, 7);
+            let (plain, mut brief) = (encode(&sent), Writer::new());
+            sent.encode_briefly(&all, &mut brief);
+            let brief = brief.into_bytes();
+            let decode = |bytes: &[u8]| {
+                States::decode(Kind::Quantiles, &DataType::Int64, groups, &mut Reader::new(bytes))
+            };
+            assert_eq!(encode(&decode(&brief).unwrap()), plain);
+            println!("{groups} of {rows_each}: {} B for {}", brief.len(), plain.len());
+            let most = if groups == 1 { most } else { 1.0 };
+            assert!(brief.len() as f64 <= most * plain.len() as f64);
+            for bit in 0..brief.len().min(200) * 8 {
+                let mut damaged = brief.clone();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                decode(&damaged).iter().for_each(|it| drop(encode(&it.lightened(&all, None, 7))));
+            }
+        }
+    }
+}
+
+#[test]
 fn dropped_groups_give_their_memory_back() {
     for kind in KINDS {
         let mut states = grouped(kind, 3, 5000, meter_id);
