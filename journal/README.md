@@ -213,6 +213,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [planner](planner.md) | One pure planner chooses a query's steps, over one cache of partials. | Yes |
 | [repeated-queries](repeated-queries.md) | A gateway keeps plans and finished results by their text. | Yes |
 | [shared-refreshes](shared-refreshes.md) | One gateway refreshes a busy dashboard for the others, if a view serves it. | Yes |
+| [bytes-of-scans](bytes-of-scans.md) | A first asking sends only a sample of the strays, and goes through no merger up to 256 partitions. | Yes |
 | [shard-changes](shard-changes.md) | One type says how a shard has changed, and one function what that means for any cache. | Yes |
 | [caches](caches.md) | It lists each cache with all that can change its value. | A record |
 
