@@ -101,6 +101,8 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [flat-profile](flat-profile.md) | A first load models no copy that travels as a delta, and claims keys before the window. The steady state has no large step left. | Yes |
 | [idle-class](idle-class.md) | A scan's steps run in the scheduler's idle class, and are raised if they starve. | Yes |
 | [scans-at-the-peak](scans-at-the-peak.md) | A thread that waits for a scan's lock lends it its priority, and pages of marks have their own cache and are written between steps. | Yes |
+| [scans-of-young-rows](scans-of-young-rows.md) | Runs of the log are cached as blocks that are sorted by their labels, and segments are merged once scans have paid for it. | Yes |
+| [main-job-on-21-machines](main-job-on-21-machines.md) | Where the time goes at the full size after the work on scans, latency, stragglers, bytes and loading. | A record |
 | [own-keys](own-keys.md) | A worker proves its keys by its rows, and hears of a hand-over before it can be refused. | Yes |
 | [superseded-rows](superseded-rows.md) | Each replica works out by itself which of a key's rows count, and scans mask the rest. | Yes |
 | [resolver-backlog](resolver-backlog.md) | The resolver divides its work by snapshots, and slows writers when it is behind. | Yes |
