@@ -769,6 +769,41 @@ async fn a_copy_from_before_a_readmission_gives_way_to_the_readmitted_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_readmitted_copy_is_stale_once_an_earlier_deletion_is_erased() {
+    let mut cluster = past_with_negative_row().await;
+    let mut old = cluster.machine(3).image();
+    erase_and_forget(&cluster, retract(&cluster, 0).await).await;
+    let pending = delete_negatives(&cluster).await;
+    let table = cluster.ledger(0).catalog().table("t").unwrap().id;
+    let (_, entry) = cluster.ledger(0).find(table, &batch(BATCHES)).await.unwrap().unwrap();
+    let is_trimmed = async |store: &Store| {
+        let shard = *store.shards().first()?;
+        let mut copies = store.read(shard, vec![(&entry).into()], usize::MAX).await;
+        copies.remove(0).map(|it| it.trimmed.is_some())
+    };
+    let segment = old.files.keys().find(|path| path.ends_with(".segment")).unwrap();
+    old.files.insert(format!("{}/readmit", segment.rsplit_once('/').unwrap().0), Vec::new());
+    let [first, ..] = REPLICAS.map(|worker| cluster.kill(worker));
+    cluster.start(3, first.restart_from(old)).await;
+    cluster.start(4, MemoryMachine::new(44)).await;
+    cluster.start(5, MemoryMachine::new(55)).await;
+    // A replica that has just readmitted the batch has it in its log.
+    while is_trimmed(cluster.store(3)).await.is_none() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let between = cluster.machine(3).image();
+    seconds(30).await;
+    cluster.heal().await;
+    erase_and_forget(&cluster, pending).await;
+
+    let machine = cluster.kill(3);
+    cluster.start(3, machine.restart_from(between)).await;
+    seconds(30).await;
+    cluster.heal().await;
+    assert_eq!(is_trimmed(cluster.store(3)).await, Some(true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn rows_that_are_readmitted_may_have_any_cluster_by_value() {
     let mut cluster = Cluster::with_epochs_of(8, 3).await;
     replace_table(cluster.ledger(0), TableSpec { cluster_by: Some(0), ..table_of("v") }).await;

@@ -36,7 +36,10 @@ impl ShardState {
     /// See [`crate::Store::digest_of`].
     pub fn digest_of(&self, erasure: Erasure, batch: &Wanted) -> Digest {
         let last = self.readmissions.within(Span::only(batch.snapshot), erasure.clean).last();
-        Erasure { clean: last.unwrap_or(erasure.clean), ..erasure }.digest_of(batch)
+        // An erasure of an earlier removal may still follow, so the name needs both salts. This one is spread over
+        // all its bits, so that no two pairs of nearby snapshots give the same name.
+        let salt = last.map_or(0, |it| it.0.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        Digest((u128::from_le_bytes(erasure.digest_of(batch).0) ^ u128::from(salt)).to_le_bytes())
     }
 
     /// What the mark must list of a segment besides its own fingerprint.
