@@ -150,8 +150,7 @@ impl PartWorker {
     /// read, unless a column has been dropped.
     async fn remains(&self, task: &Arc<WritePart>, reader: &ShardReader) -> Result<Vec<Remains>> {
         let deletions = task.removals.deletions.iter().map(|deletion| deletion.snapshot);
-        let lost_rewrite = task.table.lost_rewrite(task.request.shard.partition);
-        let last_deletion = deletions.chain(lost_rewrite).fold(task.removals.erased, Snapshot::max);
+        let last_deletion = deletions.fold(task.removals.erased, Snapshot::max);
         let has_dropped = !task.dropped_columns().is_empty();
         let is_touched = |it: &ListedBatch| {
             task.table.spec.expires_by_row() || has_dropped || it.entry.snapshot <= last_deletion
@@ -219,7 +218,6 @@ impl PartWorker {
             spec: spec_at(&task.table, snapshot),
             fills: self.fills.clone(),
             last_rewrite: task.table.last_rewrite(),
-            lost_rewrite: task.table.lost_rewrite(shard.partition),
             dropped: task.dropped_columns(),
             keyed,
         })
@@ -259,8 +257,6 @@ struct Copies {
     fills: FillEvaluator,
     /// The batches before it never count again, and are restored without any later column.
     last_rewrite: Option<Snapshot>,
-    /// The batches before it go without their rows, which might otherwise count once they are restored.
-    lost_rewrite: Option<Snapshot>,
     /// See [`WritePart::dropped_columns`].
     dropped: Vec<(usize, Snapshot)>,
     /// Tells which rows of a keyed table are superseded, if those are set apart.
@@ -271,7 +267,7 @@ impl Copies {
     /// Each one's rows, with the columns of the backup's snapshot. `batches` begins with the first.
     fn rows(&self, batches: &[ListedBatch]) -> impl Iterator<Item = Result<Rows>> {
         self.copies.iter().zip(batches).map(|(copy, ListedBatch { entry, original })| {
-            if original.is_removed() || Some(entry.snapshot) < self.lost_rewrite {
+            if original.is_removed() {
                 let rows = RecordBatch::new_empty(self.schema.clone());
                 return Ok(Rows {
                     counting: Placed { rows, positions: Vec::new() },

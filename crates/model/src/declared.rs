@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Catalog, Column, ColumnType, Fills, PartitionId, Snapshot, Span, Table, TableSpec, Version,
+    Catalog, Column, ColumnType, Fills, Snapshot, Table, TableSpec, Version,
     encoding::positional_bytes,
 };
 
@@ -159,14 +159,6 @@ impl Table {
     pub fn last_rewrite(&self) -> Option<Snapshot> {
         let filled = self.spec.declared.last_filled?;
         Some(self.history.alterations.iter().rfind(|it| it.former_width <= filled)?.snapshot)
-    }
-
-    /// That snapshot, if the table has a key and some of what it wrote to a partition has been given up. Release 0.5
-    /// then left the earlier batches in place, whose rows lack the filled column and must not count again.
-    pub fn lost_rewrite(&self, partition: PartitionId) -> Option<Snapshot> {
-        let is_lost =
-            |&at: &Snapshot| self.losses_in(partition).any(|it| it.touches(Span::only(at)));
-        self.last_rewrite().filter(|_| self.is_keyed()).filter(is_lost)
     }
 
     /// Whether a column may have been added and filled since a snapshot, whose rows then lack its values.

@@ -174,13 +174,7 @@ impl ShardReader {
     /// A snapshot since which no row has been removed, superseded or revived. It is the empty one if
     /// none ever was.
     pub fn last_removal(&self) -> Snapshot {
-        self.last_removal.max(self.lost_rewrite(self.through).unwrap_or_default())
-    }
-
-    /// A [lost rewrite](tallyfold_model::Table::lost_rewrite) through a snapshot. All earlier rows are superseded by it.
-    fn lost_rewrite(&self, through: Snapshot) -> Option<Snapshot> {
-        let folder = &self.shard.folder;
-        folder.table().ok()?.lost_rewrite(folder.shard.partition).filter(|&it| it <= through)
+        self.last_removal
     }
 
     /// The retractions and deletions between two snapshots, in either order. Rows that were superseded
@@ -192,8 +186,6 @@ impl ShardReader {
         let key = folder.key_columns();
         if span.is_empty() || matches!(key, Ok(None)) {
             return changes;
-        } else if self.lost_rewrite(span.through).is_some_and(|it| span.contains(it)) {
-            return vec![ShardChange::ANY_REMOVAL];
         }
         let (Ok(Some(key)), Some((list, changed))) = (key, folder.superseded.changed_rows(span))
         else {
@@ -410,14 +402,11 @@ impl ShardReader {
     pub(crate) fn select(
         &self,
         (as_of, not_at): (Snapshot, Option<Snapshot>),
-        Scan { mut span, times, keys, columns }: Scan,
+        Scan { span, times, keys, columns }: Scan,
         schema: &SchemaRef,
         conditions: Vec<Condition>,
     ) -> Result<(Request, Selected)> {
         let (shard, folder) = (self.shard.clone(), &self.shard.folder);
-        if let Some(rewritten) = self.lost_rewrite(as_of).filter(|_| !self.gives_losers) {
-            span.after = span.after.max(rewritten.previous().min(span.through));
-        }
         let mut selection = Selection {
             times,
             keys,

@@ -21,7 +21,7 @@ They are found from the workers' lists, as the earlier batches of the shard that
 
 It was a wrong guess that a look back can always read them. A worker that has restarted without some manifest answers no query of that shard. A listing and a fetch of the earlier snapshot do work then, since they no longer look for successors that came later.
 
-**Not covered.** A predecessor whose own manifest is lost may not be readable before the give-up. Rows that a give-up by `bb7305f1` had already revived were [mended later](../upgrades/earlier-give-up-leaves-null-rows.md).
+**Not covered.** A predecessor whose own manifest is lost may not be readable before the give-up. Rows that a give-up by `bb7305f1` has already revived go on counting, until they are deleted or sent again under another identity.
 
 **Test.** The case, `predecessors_go_with_their_successors_or_nothing_does` and `a_later_loss_takes_no_predecessor`. The case now takes the way out that the refusal names.
 

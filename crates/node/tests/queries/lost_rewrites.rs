@@ -14,7 +14,7 @@ use tallyfold_backup::TableManifest;
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::Permit;
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{BatchId, Code, Error, Loss, NodeId, Snapshot, Version};
+use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot, Version};
 use tokio::time::sleep;
 
 use crate::{
@@ -34,7 +34,6 @@ pub const STORIES: &[(&str, Story)] = &[
     ("the_advised_snapshot_precedes_every_lost_rewrite", || twice(OPEN).boxed_local()),
     ("so_it_does_in_sealed_epochs", || twice(SEALED).boxed_local()),
     ("a_predecessor_after_a_lost_batch_is_listed_to_be_fetched", || behind_a_loss().boxed_local()),
-    ("predecessors_that_an_earlier_release_has_left_do_not_count", || left().boxed_local()),
     ("a_rewritten_batch_of_an_old_epoch_is_given_up_once", || outlined().boxed_local()),
     ("a_name_like_a_statements_ties_no_rows_to_another_batch", || named().boxed_local()),
     ("a_later_loss_takes_no_predecessor", || later().boxed_local()),
@@ -279,32 +278,6 @@ async fn revived(setup: &'static Setup) -> Result<()> {
     ensure!(scene.given_up().await? == json!([[4, 4]]));
     ensure!(scene.save("p", 0).await.is_err_and(|it| it.code == Code::Conflict));
     ensure!(scene.0.controller().status().await.healthy);
-    Ok(())
-}
-
-async fn left() -> Result<()> {
-    let mut scene = Scene::to_rewrite(OPEN, KEYED).await?;
-    let (old, before) = (scene.0.machines[0].image(), scene.0.ledger.applied());
-    scene.rewrite(&[RETYPE]).await?;
-    settle().await;
-    scene.put_back(old).await;
-    // Release 0.5 gave up only the batches without a copy.
-    let (table, lost) = scene.0.controller().lost("t").await?;
-    let mut loss = lost[0].loss.clone();
-    loss.singles.retain(|&(saved, _), _| before < saved);
-    loss.ttl_buckets = loss.counted_ttl_buckets();
-    loss.removed.clear();
-    scene.0.ledger.give_up(&table, vec![Loss::Batches(loss.into())]).await?;
-    settle().await;
-    for sql in ["SELECT * FROM t", "SELECT * FROM t WHERE meter = 1"] {
-        ensure!(scene.rows(sql).await? == json!([]), "{sql}");
-    }
-    ensure!(scene.rows("SELECT count(*) FROM t").await? == json!([[0]]));
-    scene.save("again", 1).await?;
-    scene.rows("INSERT INTO t VALUES (2, 5)").await?;
-    ensure!(scene.rows("SELECT count(*), sum(kwh)::INT FROM t").await? == json!([[2, 15]]));
-    let earlier = scene.0.ask("SELECT sum(kwh) FROM t", Some(before)).await?.rows;
-    ensure!(json!(earlier) == json!([[40]]));
     Ok(())
 }
 
