@@ -105,9 +105,8 @@ impl Connection {
         }
         parameter_types.iter_mut().filter(|oid| **oid == UNKNOWN).for_each(|oid| *oid = UNTYPED);
         parameter_types.resize(parameter_types.len().max(parameter_count(&sql)?), UNTYPED);
-        self.session
-            .statements
-            .add(name, Statement::new(sql, parameter_types, &self.session.settings))?;
+        let (zone, path) = (self.session.settings.zone(), self.session.path_digest());
+        self.session.statements.add(name, Statement::new(sql, parameter_types, zone, path))?;
         self.link.send(Backend::ParseComplete(ParseComplete::new())).await
     }
 

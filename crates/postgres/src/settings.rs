@@ -3,11 +3,7 @@
 //! A name that is not listed is refused: a misspelt `as_of` would otherwise answer another query.
 //! So is a value that is not carried out. A warning would not do, since drivers hide it.
 
-use std::{
-    collections::BTreeMap,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use pgwire::messages::startup::ParameterStatus;
 use tallyfold_model::{
@@ -196,9 +192,9 @@ impl Settings {
         zone_in(&self.values)
     }
 
-    /// Tells search paths apart.
-    pub fn path_digest(&self) -> u64 {
-        BuildHasherDefault::<DefaultHasher>::new().hash_one(search_path_in(&self.values))
+    /// `None` for the usual one, which is only `public`.
+    pub fn search_path(&self) -> Option<SearchPath> {
+        search_path_in(&self.values)
     }
 
     pub fn is_read_only(&self) -> bool {

@@ -10,10 +10,7 @@ use parking_lot::Mutex;
 use tallyfold_model::time::SessionZone;
 use tallyfold_sql::{OutputColumn, PostgresType, postgres_type};
 
-use crate::{
-    report::{Report, Result},
-    settings::Settings,
-};
+use crate::report::{Report, Result};
 
 /// What one takes besides its name, its text and its types.
 const ENTRY_BYTES: usize = 256;
@@ -50,13 +47,13 @@ struct Told {
 }
 
 impl Statement {
-    pub fn new(sql: String, parameter_types: Vec<u32>, settings: &Settings) -> Self {
+    pub fn new(sql: String, parameter_types: Vec<u32>, zone: SessionZone, path: u64) -> Self {
         Self {
             sql: sql.into(),
             parameter_types: parameter_types.into(),
-            zone: Some(settings.zone()),
+            zone: Some(zone),
             first_sql: None,
-            path: settings.path_digest(),
+            path,
             told: Arc::default(),
         }
     }

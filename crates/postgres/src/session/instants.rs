@@ -4,10 +4,16 @@
 //! such constant is given the offset that it had. Its parameters, casts and functions follow the new zone.
 //! Under another search path PostgreSQL reads the whole statement again, and so its constants too.
 
-use std::ops::Range;
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    ops::Range,
+};
 
 use pgwire::api::Type;
-use tallyfold_model::time::{SessionZone, Source, Written, offset_text};
+use tallyfold_model::{
+    OWN_TEMPORARY, PUBLIC,
+    time::{SessionZone, Source, Written, offset_text},
+};
 use tallyfold_sql::{elements, postgres_type, token_places};
 
 use super::{ROW_VERBS, Session, is_query, words_of_command};
@@ -27,9 +33,32 @@ struct Constant {
 }
 
 impl Session {
+    /// Tells search paths apart by the schemas on them that exist, each in its first place.
+    pub fn path_digest(&self) -> u64 {
+        let digest =
+            |schemas: &[&str]| BuildHasherDefault::<DefaultHasher>::new().hash_one(schemas);
+        let Some(path) = self.settings.search_path() else { return digest(&[PUBLIC]) };
+        let committed = self.door.front.last_catalog();
+        // A transaction whose changes no longer apply must still be able to run its `ROLLBACK`.
+        let catalog =
+            self.transaction.writes.steps().applied_to(committed.clone()).unwrap_or(committed);
+        let mut searched = Vec::new();
+        for schema in path.schemas.iter().map(String::as_str) {
+            let exists = match schema {
+                "pg_catalog" => true,
+                OWN_TEMPORARY => self.temporary_schema.is_some(),
+                _ => catalog.has_schema(schema),
+            };
+            if exists && !searched.contains(&schema) {
+                searched.push(schema);
+            }
+        }
+        digest(&searched)
+    }
+
     /// Must come before each run of a prepared statement.
     pub async fn keep_instants(&mut self, link: &mut Link, name: &Option<String>) -> Result<()> {
-        let (statement, path) = (self.statements.get(name)?, self.settings.path_digest());
+        let (statement, path) = (self.statements.get(name)?, self.path_digest());
         let former_zone = statement.zone.filter(|&it| it != self.settings.zone());
         if statement.path == path && former_zone.is_none() {
             return Ok(());

@@ -120,8 +120,8 @@ impl Session {
         };
         let typed = bind(&typed, &Vec::from_iter((1..).zip(&inferred).map(convert)))?;
         let count = parameter_count(body)?.max(types.len());
-        self.statements
-            .add(Some(name), Statement::new(typed, vec![UNTYPED; count], &self.settings))?;
+        let (zone, path) = (self.settings.zone(), self.path_digest());
+        self.statements.add(Some(name), Statement::new(typed, vec![UNTYPED; count], zone, path))?;
         Ok(Rows::none("PREPARE"))
     }
 
