@@ -8,6 +8,6 @@
 
 **Fix.** Where the product is directly rounded, or compared with a number of fewer places, it is rounded to odd: cut, and given an odd last digit. It then lies on the same side as the true product of every number with two places fewer, so the result is exact. Products that did not fail keep their values and types, and so stored views keep their meaning. The call's last argument asks for this, so fragments need no new function.
 
-A plain `NUMERIC` product has only 18 whole digits, and would have refused large sums that pass. A product that is shown or summed, as in `sum(a * b)`, still fails where it would lose a digit, and says to cast a factor.
+A plain `NUMERIC` product has only 18 whole digits, and would have refused large sums that pass. A product that is shown or summed, as in `sum(a * b)`, still fails where it would lose a digit, and says to cast a factor. So does one in a list, a cast or a further product, or one that is compared with a stored sum. An independent check found that the manual promised more, and it now names the forms that pass.
 
 **Test.** The case, and `writes.slt`.

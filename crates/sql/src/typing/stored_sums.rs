@@ -3,7 +3,7 @@
 //! `CREATE TABLE AS` stores a sum as a plain `NUMERIC`, so that later rows may have more places. By their types, two of
 //! those multiply to 20 places and only 18 whole digits. But the catalog notes the places that the sum had, and this
 //! pass, which comes before typing, gives such a product the places that the two need. Where later rows need more,
-//! the product fails, unless it is only compared or rounded.
+//! the product fails, unless it is directly rounded to fewer places, or compared with a number that is known to have fewer.
 
 use arrow::datatypes::DataType;
 use datafusion::{
