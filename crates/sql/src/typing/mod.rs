@@ -314,7 +314,9 @@ fn typed_distinct(mut rows: Arc<LogicalPlan>) -> Result<LogicalPlan> {
 
 /// `INTERSECT` and `EXCEPT` are joins that give their first side's rows, in the types of both sides.
 fn widen_first_side(join: &mut Join, typer: &Typer) -> Result<()> {
-    let both = join.on.iter().map(|(left, right)| typer.unified(vec![left.clone(), right.clone()]));
+    let both = join.on.iter().map(|(left, right)| {
+        typer.unified(vec![real_columns::unrounded(left).clone(), right.clone()])
+    });
     let columns = both.map(|both| Ok(both?.swap_remove(0))).collect::<Result<_>>()?;
     join.left = Arc::new(renamed(columns, join.left.clone(), join.left.schema())?);
     Ok(())

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::{
     common::{
         ScalarValue,
@@ -13,7 +14,9 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Distinct, Expr, GroupingSet, LogicalPlan, Subquery, expr_rewriter::NamePreserver, lit, when,
+        Between, Distinct, Expr, ExprFunctionExt, Filter, GroupingSet, Join, LogicalPlan,
+        Projection, Subquery, Union, Window, expr::InList, expr_rewriter::NamePreserver, ident,
+        lit, when,
     },
 };
 
@@ -25,9 +28,12 @@ use super::{
 };
 use crate::{
     joins::columns_of,
+    names::FUNCTIONS,
     scalar,
     syntax::{WITH_EACH, WITH_LISTED},
 };
+
+const NEAREST_REAL: &str = "nearest real";
 
 /// The plan with those comparisons rounded.
 pub(super) fn rounded(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -49,13 +55,12 @@ pub(super) fn rounded(plan: LogicalPlan) -> Result<LogicalPlan> {
             let value = value.transform_down(|node| in_node(node, &inputs, root))?;
             Ok(if keeps_names { value.update_data(|it| name.restore(it)) } else { value })
         };
-        let step = step.map_expressions(|value| match value {
+        step.map_expressions(|value| match value {
             Expr::GroupingSet(GroupingSet::GroupingSets(_)) => value.map_children(in_value),
             _ => in_value(value),
-        });
-        with_rounded_keys(step?.data, root).map(Transformed::yes)
+        })
     });
-    changed.data()
+    changed.data()?.transform_up_with_subqueries(|step| with_rounded_keys(step, root)).data()
 }
 
 /// Whether values that are compared with each other are `REAL`s, of which only some may have been rounded.
@@ -68,11 +73,43 @@ fn must_round(each: &[Float]) -> bool {
 }
 
 fn round(value: &mut Expr) {
-    *value = scalar::call("nearest real", vec![std::mem::take(value)]);
+    *value = scalar::call(NEAREST_REAL, vec![std::mem::take(value)]);
+}
+
+/// What a key was before it was rounded.
+pub(super) fn unrounded(key: &Expr) -> &Expr {
+    match call_in(key) {
+        Some((NEAREST_REAL, [value])) => value,
+        _ => key,
+    }
+}
+
+/// A `BETWEEN` or a list as two tests, if a double in it would keep its `REAL`s from being rounded.
+fn apart_from_doubles(node: &Expr, of: impl Fn(&Expr) -> Float) -> Option<Expr> {
+    let is_mixed = |value: &Expr, others: &[&Expr]| {
+        let (doubles, mut rest): (Vec<_>, Vec<_>) =
+            others.iter().map(|it| of(it)).partition(|it| it.has_double);
+        rest.push(of(value));
+        !doubles.is_empty() && must_round(&rest)
+    };
+    let (test, &negated) = match node {
+        Expr::Between(Between { expr, negated, low, high }) if is_mixed(expr, &[low, high]) => {
+            (expr.clone().gt_eq(*low.clone()).and(expr.clone().lt_eq(*high.clone())), negated)
+        }
+        Expr::InList(InList { expr, list, negated }) if is_mixed(expr, &Vec::from_iter(list)) => {
+            let (doubles, rest) = list.iter().cloned().partition(|it| of(it).has_double);
+            (expr.clone().in_list(rest, false).or(expr.clone().in_list(doubles, false)), negated)
+        }
+        _ => return None,
+    };
+    Some(if negated { !test } else { test })
 }
 
 fn in_node(mut node: Expr, inputs: &[&LogicalPlan], root: Root) -> Result<Transformed<Expr>> {
     let of = |value: &Expr| of_value(value, inputs, root);
+    if let Some(tests) = apart_from_doubles(&node, of) {
+        return Ok(Transformed::yes(tests));
+    }
     let operands: Vec<&mut Expr> = match &mut node {
         Expr::BinaryExpr(both) if compares(both.op) => vec![&mut both.left, &mut both.right],
         Expr::Between(range) => vec![&mut range.expr, &mut range.low, &mut range.high],
@@ -100,7 +137,9 @@ fn in_node(mut node: Expr, inputs: &[&LogicalPlan], root: Root) -> Result<Transf
             if !must_round(&[of(&among.expr), of_column(rows, 0, root)]) {
                 return Ok(Transformed::no(node));
             }
-            *rows = with_rounded_columns(rows, &[0])?;
+            let mut columns = columns_of(rows.schema());
+            round(&mut columns[0]);
+            *rows = renamed(columns, rows.clone(), rows.schema())?.into();
             round(&mut among.expr);
             return Ok(Transformed::yes(node));
         }
@@ -113,47 +152,56 @@ fn in_node(mut node: Expr, inputs: &[&LogicalPlan], root: Root) -> Result<Transf
     Ok(Transformed::yes(node))
 }
 
-/// `USING` and the set operations compare whole columns.
-fn with_rounded_keys(mut step: LogicalPlan, root: Root) -> Result<LogicalPlan> {
+/// `USING` and the set operations compare whole columns. Only their keys are rounded, and not what they give out.
+fn with_rounded_keys(mut step: LogicalPlan, root: Root) -> Result<Transformed<LogicalPlan>> {
     match &mut step {
-        LogicalPlan::Join(join) => {
-            let position = |key: &Expr, side: &LogicalPlan| {
-                side.schema().maybe_index_of_column(key.try_as_col()?)
-            };
-            let keys = join.on.iter().filter_map(|(left, right)| {
-                position(left, &join.left).zip(position(right, &join.right))
-            });
-            let keys = keys.filter(|&(left, right)| {
-                must_round(&[
-                    of_column(&join.left, left, root),
-                    of_column(&join.right, right, root),
-                ])
-            });
-            let (left, right): (Vec<_>, Vec<_>) = keys.unzip();
-            join.left = with_rounded_columns(&join.left, &left)?;
-            join.right = with_rounded_columns(&join.right, &right)?;
+        LogicalPlan::Join(Join { left, right, on, .. }) => {
+            for (one, other) in on {
+                if must_round(&[of_value(one, &[left], root), of_value(other, &[right], root)]) {
+                    [one, other].into_iter().for_each(round);
+                }
+            }
         }
-        LogicalPlan::Distinct(Distinct::All(rows)) if matches!(**rows, LogicalPlan::Union(_)) => {
+        LogicalPlan::Distinct(Distinct::All(rows)) if let LogicalPlan::Union(union) = &**rows => {
             let is_mixed = |&at: &usize| {
-                must_round(&Vec::from_iter(rows.inputs().iter().map(|it| of_column(it, at, root))))
+                must_round(&Vec::from_iter(union.inputs.iter().map(|it| of_column(it, at, root))))
             };
-            let keys = Vec::from_iter((0..rows.schema().fields().len()).filter(is_mixed));
-            *rows = with_rounded_columns(rows, &keys)?;
+            let mixed = Vec::from_iter((0..union.schema.fields().len()).filter(is_mixed));
+            if !mixed.is_empty() {
+                step = without_rounded_copies(union, &mixed, root)?;
+            }
         }
         _ => {}
     }
-    Ok(step)
+    Ok(Transformed::yes(step))
 }
 
-fn with_rounded_columns(rows: &Arc<LogicalPlan>, positions: &[usize]) -> Result<Arc<LogicalPlan>> {
-    if positions.is_empty() {
-        return Ok(rows.clone());
-    } else if let LogicalPlan::Distinct(Distinct::All(all)) = &**rows {
-        // Rounding may make two rows equal.
-        let all = with_rounded_columns(all, positions)?;
-        return Ok(LogicalPlan::Distinct(Distinct::All(all)).into());
-    }
-    let mut columns = columns_of(rows.schema());
-    positions.iter().for_each(|&at| round(&mut columns[at]));
-    renamed(columns, rows.clone(), rows.schema()).map(Arc::new)
+/// The distinct rows of a union. Of those that are equal as `REAL`s in the `mixed` columns, it keeps the ones with the
+/// fewest casts, so that a column's values all stay as they are.
+fn without_rounded_copies(union: &Union, mixed: &[usize], root: Root) -> Result<LogicalPlan> {
+    const CASTS: &str = "\0casts";
+    const RANK: &str = "\0rank";
+    let with_count = |branch: &Arc<LogicalPlan>| {
+        let each = mixed.iter().map(|&at| of_column(branch, at, root));
+        let count = each.filter(|it| it.has_cast && !it.has_column).count();
+        // A quoted constant takes the union's type only if its branch selects it directly.
+        let (mut values, rows) = match &**branch {
+            LogicalPlan::Projection(own) => (own.expr.clone(), &own.input),
+            _ => (columns_of(branch.schema()), branch),
+        };
+        values.push(lit(count as i64).alias(CASTS));
+        Projection::try_new(values, rows.clone()).map(|it| Arc::new(LogicalPlan::Projection(it)))
+    };
+    let inputs = union.inputs.iter().map(with_count).collect::<Result<_>>()?;
+    let counts = Schema::new(vec![Field::new(CASTS, DataType::Int64, false)]);
+    let schema = union.schema.join(&counts.try_into()?)?.into();
+    let rows = Distinct::All(LogicalPlan::Union(Union { inputs, schema }).into());
+
+    let mut keys = columns_of(&union.schema);
+    mixed.iter().for_each(|&at| round(&mut keys[at]));
+    let rank = FUNCTIONS.windows["rank"].call(Vec::new());
+    let rank = rank.partition_by(keys).order_by(vec![ident(CASTS).sort(true, false)]).build()?;
+    let ranked = Window::try_new(vec![rank.alias(RANK)], LogicalPlan::Distinct(rows).into())?;
+    let kept = Filter::try_new(ident(RANK).eq(lit(1_i64)), LogicalPlan::Window(ranked).into())?;
+    renamed(columns_of(&union.schema), LogicalPlan::Filter(kept).into(), &union.schema)
 }
