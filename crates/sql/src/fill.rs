@@ -55,6 +55,7 @@ pub(crate) fn declare(
     at: usize,
     clock: Clock,
 ) -> Result<Fill> {
+    syntax::require_readable(&value, clock.version)?;
     if clock.delay_micros > 0 {
         clock.date_statement(&mut value);
     }
@@ -93,6 +94,11 @@ pub(crate) fn is_a_value(fill: &Fill, table: &TableSpec) -> Result<bool> {
     Ok(planned(fill, table)?.0.as_literal().is_some_and(|it| !it.is_null()))
 }
 
+/// Whether a fill computes the same under another declaration of its table.
+pub(crate) fn is_alike(fill: &Fill, table: &TableSpec, other: &TableSpec) -> Result<bool> {
+    Ok(planned(fill, table)? == planned(fill, other)?)
+}
+
 /// Whether a filled column's value is short. Fails if it is too long to compute.
 pub(crate) fn is_short(table: &TableSpec, at: usize) -> Result<bool> {
     let mut nodes = 0;
@@ -115,13 +121,17 @@ fn position(name: &str) -> Result<usize> {
 /// A fill as a typed expression, by the clock of its own statement, and its type.
 fn planned(fill: &Fill, table: &TableSpec) -> Result<(Expr, DataType)> {
     let column = |at: usize| Column { name: format!("#{at}"), ..table.columns[at].clone() };
-    let read = Vec::from_iter(sources(fill)?.into_iter().map(column));
-    let from = if read.is_empty() { "" } else { " FROM t" };
+    let sources = sources(fill)?;
+    let mut read = TableSpec::plain("t", Vec::from_iter(sources.iter().copied().map(column)));
+    for (nth, rules) in sources.iter().map(|&at| table.rules(at)).enumerate() {
+        read.change_rules(nth, |it| (it.is_real, it.is_double) = (rules.is_real, rules.is_double));
+    }
+    let from = if sources.is_empty() { "" } else { " FROM t" };
     let query = syntax::parse_query(&format!("SELECT {} AS value{from}", fill.value))?;
     let zone = SessionZone::parse(&fill.zone);
     let zone =
         zone.ok_or_else(|| unsupported(format!("the time zone {} is unknown", fill.zone)))?;
-    let catalog = catalog_of(TableSpec::plain("t", read));
+    let catalog = catalog_of(read);
     let plan = typed(query, &catalog, Some(Clock::new(fill.now_micros, zone)))?;
 
     let (mut value, mut step) = (ident("value"), &plan);

@@ -310,8 +310,9 @@ impl Planner {
     ) -> datafusion::error::Result<Statement> {
         if let ast::Statement::CreateView(create) = &mut statement {
             syntax::qualify(&mut create.query, catalog);
-            if create.materialized {
-                syntax::require_read_alike(&*create.query, clock.version)?;
+            match create.materialized {
+                true => syntax::require_read_alike(&*create.query, clock.version)?,
+                false => syntax::require_readable(&*create.query, clock.version)?,
             }
         }
         let query = |query| self.select(query, catalog, clock);

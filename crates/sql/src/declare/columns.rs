@@ -314,8 +314,15 @@ impl Draft {
                 former.name
             )));
         } else if is_same && using.is_none() {
-            self.spec.change_rules(at, |it| (it.is_double, it.is_real) = (is_double, is_real));
-            return Ok(());
+            let mut noted = self.spec.clone();
+            noted.change_rules(at, |it| (it.is_double, it.is_real) = (is_double, is_real));
+            // A fill that compares the column must keep its values, and so goes on reading the former column.
+            let fills = self.spec.fills().map(|(_, fill)| fill).chain(self.fills.values());
+            let are_alike = fills.map(|fill| fill::is_alike(fill, &self.spec, &noted));
+            if !are_alike.collect::<Result<Vec<_>>>()?.contains(&false) {
+                self.spec = noted;
+                return Ok(());
+            }
         }
         if rules.default.as_ref().is_some_and(ColumnDefault::is_serial) {
             return Err(unsupported(format!(

@@ -52,7 +52,9 @@ pub(super) fn default_of(
     at: usize,
     clock: Clock,
 ) -> Result<Option<ColumnDefault>> {
-    require_plain(&mut syntax::parse_expr(value)?)?;
+    let mut parsed = syntax::parse_expr(value)?;
+    require_plain(&mut parsed)?;
+    syntax::require_readable(&parsed, clock.version)?;
     let select = |value: &str| syntax::parse_query(&format!("SELECT {value}"));
     let catalog = Catalog::default();
     let plan = Names::of_view(&catalog, Some(clock)).plan(select(value)?)?;

@@ -16,8 +16,27 @@ use crate::{
     walk::{Walk, walk_expressions},
 };
 
+/// Fails if a node of the cluster's version could not read a stored text at all, such as a view, a default or a fill.
+pub(crate) fn require_readable(definition: &impl Walk, version: Version) -> Result<()> {
+    let find = |part: &Expr| match part {
+        Expr::Function(call)
+            if parts_of(&call.name).last().is_some_and(|it| it == Declared::IN_TIME_ZONE) =>
+        {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    match version < Version::V13 && walk_expressions(definition, find).is_break() {
+        true => Err(unsupported(
+            "a definition with \"in_time_zone\" needs `tallyfold cluster finalize`",
+        )),
+        false => Ok(()),
+    }
+}
+
 /// Fails if a node of the cluster's version may give a new definition another meaning.
 pub(crate) fn require_read_alike(definition: &impl Walk, version: Version) -> Result<()> {
+    require_readable(definition, version)?;
     if version >= Version::V13 {
         return Ok(());
     }
@@ -47,7 +66,6 @@ fn retyped_form(expr: &Expr) -> Option<&'static str> {
         Expr::Function(call) => match (parts_of(&call.name).last()?.as_str(), &call.args) {
             // The parser takes the `ALL` of `LIKE ALL` for a function.
             ("all", _) => Some("ANY or ALL"),
-            (Declared::IN_TIME_ZONE, _) => Some("a time zone of its own"),
             ("time_bucket", FunctionArguments::List(list)) if list.args.iter().any(is_named) => {
                 Some("a named argument of time_bucket")
             }
@@ -75,6 +93,7 @@ mod tests {
             &format!("(a, b) IN ({})", ["(1, 2)"; SHORTEST_SET].join(", ")),
             "time_bucket('1 day', ts, \"offset\" => '06:00')",
             "x > 1e-40::numeric",
+            "in_time_zone('Asia/Tokyo', ts::date = day)",
         ] {
             assert!(waits(text, Version::V12) && !waits(text, Version::V13), "{text}");
         }

@@ -56,6 +56,10 @@ fn the_folders_open_whole_and_answer_rightly_before_the_upgrade_is_final() {
     let cluster = reopened();
     assert_right_at_every_gateway(&cluster);
     assert_same_replies(&cluster, NAME);
+
+    let view = json!({"sql": "CREATE VIEW zoned AS SELECT in_time_zone('Asia/Tokyo', true) AS b"});
+    let (_, reply) = call(&cluster, 0, "POST /v1/query", &view.to_string());
+    assert!(reply.to_string().contains("cluster finalize"), "{reply}");
 }
 
 /// The last three nodes hold the partition in which n5 has skipped batches.
