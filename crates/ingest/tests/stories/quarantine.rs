@@ -788,9 +788,10 @@ async fn a_readmitted_copy_is_stale_once_an_earlier_deletion_is_erased() {
     cluster.start(4, MemoryMachine::new(44)).await;
     cluster.start(5, MemoryMachine::new(55)).await;
     // A replica that has just readmitted the batch has it in its log.
-    while is_trimmed(cluster.store(3)).await.is_none() {
+    while cluster.machine(3).image().files.keys().any(|path| path.ends_with("/readmit")) {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+    assert_eq!(is_trimmed(cluster.store(3)).await, Some(false));
     let between = cluster.machine(3).image();
     seconds(30).await;
     cluster.heal().await;
