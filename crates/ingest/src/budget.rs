@@ -11,9 +11,10 @@ pub fn admit(budget: &Budget, bytes: usize) -> Result<Reservation> {
     budget.try_reserve(bytes + OVERHEAD_BYTES).ok_or_else(too_many)
 }
 
-/// The same for what an admitted batch has grown by. It fits if the batch is alone.
-pub fn admit_growth(budget: &Budget, bytes: usize) -> Result<Reservation> {
-    budget.try_reserve(bytes.min(budget.total_bytes() / 2)).ok_or_else(too_many)
+/// The same for what a batch has grown by since it was `admitted` with some size. It fits if the batch is alone.
+pub fn admit_growth(budget: &Budget, admitted: usize, bytes: usize) -> Result<Reservation> {
+    let room = budget.total_bytes().saturating_sub(admitted + OVERHEAD_BYTES);
+    budget.try_reserve(bytes.min(room / 2)).ok_or_else(too_many)
 }
 
 fn too_many() -> Error {

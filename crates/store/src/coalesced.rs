@@ -17,22 +17,22 @@ use crate::{
     batch_copy::{BatchCopy, are_right},
     blocks::{OpenBlock, Request},
     cache::{BlockId, Subject},
-    compaction::{Input, decode},
+    compaction::{Input, by_columns, decode},
     context::StoreContext,
     index_verification::read_back,
     log::Place,
 };
 
-/// A larger copy has enough rows to be worth opening by itself.
-const SMALL_BYTES: u32 = 256 << 10;
-const SMALL_ROWS: u32 = 32 << 10;
 const SMALL_TEXT_BYTES: usize = 64 << 10;
-/// The newest run is unfinished, and is read batch by batch. So they must not be long. A batch counts as having
-/// at least [`LIGHTEST_BATCH`] rows, and one row for each [`BYTES_A_ROW`].
-const USUAL_ROWS: u64 = 48 << 10;
-const MOST_ROWS: u64 = 128 << 10;
-const LIGHTEST_BATCH: u32 = 1024;
+/// A batch weighs its [rows and columns](by_columns), and at least one for each so many bytes, and at least so much.
 const BYTES_A_ROW: u32 = 8;
+const LIGHTEST_BATCH: u32 = 1024;
+/// The newest run is unfinished, and is read batch by batch. So runs usually weigh only this much.
+const USUAL_WEIGHT: u64 = 48 << 10;
+/// A scan waits while a block is made, and all of its columns are then in memory. So a run ends once it has this
+/// share of what a segment's block may weigh, and a batch with over a quarter of that is read by itself.
+const SHARE_OF_A_BLOCK: usize = 8;
+const LEAST_FULL_WEIGHT: usize = 32 << 10;
 const FEWEST_BATCHES: usize = 4;
 /// Making a block costs about as much as one scan of its batches for each so many rows that they have,
 const ROWS_WORTH_A_SCAN: usize = 256;
@@ -43,19 +43,25 @@ const SCANS_WORTH_A_BLOCK: RangeInclusive<usize> = 2..=8;
 pub type Run = Vec<(Batch, Place)>;
 
 /// Takes the finished runs out of the batches that a scan reads from the log.
-pub fn take_runs(logged: &mut Run) -> Vec<Run> {
-    let is_small = |(batch, place): &mut (Batch, Place)| {
-        place.length <= SMALL_BYTES && (1..=SMALL_ROWS).contains(&batch.rows)
+pub fn take_runs(request: &Request, logged: &mut Run) -> Vec<Run> {
+    let block_rows = request.shard.folder.context.config.block_rows;
+    let full = (block_rows / SHARE_OF_A_BLOCK).max(LEAST_FULL_WEIGHT) as u64;
+    let weight_of = |batch: &Batch, place: &Place| {
+        let weight = by_columns(batch.rows, request.schema.fields().len());
+        u64::from(weight.max(place.length / BYTES_A_ROW).max(LIGHTEST_BATCH))
     };
-    let (mut runs, mut run, mut rows) = (Vec::new(), Run::new(), 0);
+    let is_small = |(batch, place): &mut (Batch, Place)| {
+        batch.rows > 0 && weight_of(batch, place) <= full / FEWEST_BATCHES as u64
+    };
+    let (mut runs, mut run, mut weight) = (Vec::new(), Run::new(), 0);
     for (batch, place) in logged.extract_if(.., is_small) {
         let lot = xxh3_64_with_seed(&batch.id.snapshot.0.to_le_bytes(), batch.id.attempt.serial);
-        let own = u64::from(batch.rows.max(place.length / BYTES_A_ROW).max(LIGHTEST_BATCH));
-        rows += own;
+        let own = weight_of(&batch, &place);
+        weight += own;
         run.push((batch, place));
-        if run.len() >= FEWEST_BATCHES && lot % USUAL_ROWS < own || rows >= MOST_ROWS {
+        if run.len() >= FEWEST_BATCHES && lot % USUAL_WEIGHT < own || weight >= full {
             runs.push(std::mem::take(&mut run));
-            rows = 0;
+            weight = 0;
         }
     }
     logged.append(&mut run);
@@ -69,16 +75,21 @@ impl Request {
         let mut hasher = Xxh3Default::new();
         run.iter().for_each(|(batch, place)| (batch.id.position(), place.name()).hash(&mut hasher));
         let (folder, id) = (&self.shard.folder, hasher.digest128());
-        let (StoreContext { cache, runs, .. }, shard) = (&*folder.context, folder.shard);
+        let (StoreContext { cache, runs, making_run, .. }, shard) =
+            (&*folder.context, folder.shard);
         let batches = || run.iter().map(|(batch, _)| batch);
         let rows = batches().map(|batch| batch.rows as usize).sum::<usize>() / run.len();
         let (fewest, most) = SCANS_WORTH_A_BLOCK.into_inner();
         let scans = rows.div_ceil(ROWS_WORTH_A_SCAN).clamp(fewest, most) as u32;
-        if !runs.has(&(shard, Subject::Run(id)))
-            && !cache.is_worth_making((shard, Subject::Scans(id)), scans)?
-        {
-            return Ok(None);
-        }
+        let _permit = match runs.has(&(shard, Subject::Run(id))) {
+            true => None,
+            false => match making_run.try_lock() {
+                Some(permit) if cache.is_worth_making((shard, Subject::Scans(id)), scans)? => {
+                    Some(permit)
+                }
+                _ => return Ok(None),
+            },
+        };
         let block = runs.get_or_make((shard, Subject::Run(id)), || {
             let block = self.block_of(run)?;
             let bytes = block.as_ref().map_or(0, |(head, body)| head.len() + body.len());

@@ -30,6 +30,8 @@ pub struct StoreContext {
     pub earlier_incarnations_end: OnceLock<Snapshot>,
     /// Held while a large batch is decoded for its verification.
     pub verifying: Mutex<()>,
+    /// Held while a [run of the log](crate::coalesced) is made a block. Other scans meanwhile read batch by batch.
+    pub making_run: Mutex<()>,
     /// The folders of removed shards that may still be on the disk.
     pub undeleted: Mutex<BTreeMap<String, Shard>>,
     pub damage_found: Notify,
@@ -90,6 +92,7 @@ impl StoreContext {
             version: Default::default(),
             earlier_incarnations_end: Default::default(),
             verifying: Default::default(),
+            making_run: Default::default(),
             undeleted: Default::default(),
             damage_found: Default::default(),
             uncommitted_copies_lost: Default::default(),

@@ -61,7 +61,7 @@ impl Morsels {
         let Selected { segments, mut logged, passed_over } = selected;
         // A scan of only the newest batches is not repeated.
         let is_whole = request.selection.is_of_all_history();
-        let runs = if is_whole { take_runs(&mut logged) } else { Vec::new() };
+        let runs = if is_whole { take_runs(&request, &mut logged) } else { Vec::new() };
         let logged = logged.into_iter().map(|(batch, place)| Morsel::Logged(batch, place));
         let logged = runs.into_iter().map(Morsel::Run).chain(logged);
         let rest = (!passed_over.is_empty()).then_some(Morsel::PassedOver(passed_over));

@@ -444,7 +444,8 @@ impl Intake {
             self.0.packer.pack_for(form, table, ledger.catalog(), batch, format, body).await?;
         // The packer counts only large batches, and a compressed body is no measure of a small one.
         let growth = parcel.heap_bytes().checked_sub(body.len()).filter(|_| reservation.is_none());
-        let _growth = growth.map(|bytes| admit_growth(&self.0.budget, bytes)).transpose()?;
+        let _growth =
+            growth.map(|bytes| admit_growth(&self.0.budget, body.len(), bytes)).transpose()?;
         // A 410 has a producer drop all of a batch, and a consumer go on past it.
         let is_all_old =
             table.watermark.is_above(parcel.zone_map.times) && (clause.is_none() || is_replacement);

@@ -11,7 +11,7 @@ mod member;
 
 pub use self::{
     input::{Input, decode},
-    member::{NARROW_BYTES, weight_of},
+    member::{NARROW_BYTES, by_columns, weight_of},
 };
 
 use std::{
@@ -27,7 +27,7 @@ use tallyfold_model::{Error, Result, RetentionWatermark, Span, ZoneMap};
 
 use self::{
     input::copies_of,
-    member::{Member, Origin, by_columns},
+    member::{Member, Origin},
 };
 use crate::{
     batch::{Batch, Listing, Position},

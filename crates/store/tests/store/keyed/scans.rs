@@ -81,6 +81,23 @@ async fn runs_of_the_log_are_sorted_by_their_labels_and_see_every_later_change()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_scan_makes_no_block_of_batches_with_very_many_columns() {
+    let config = StoreConfig { quiet_segment_bytes: u64::MAX, ..StoreConfig::default() };
+    let replica = Replica::start(MemoryMachine::new(0), config).await;
+    let (model, random) = (&mut Model::new(&[METER, TIME], None), &mut Random::seed_from_u64(0));
+    (0..400).for_each(|_| model.add_column());
+    for _ in 0..8 {
+        save_round(model, &replica, random).await;
+    }
+    for _ in 0..10 {
+        let morsels = scan(model, &replica, Vec::new()).await;
+        while let Some(tile) = morsels.next_tile().unwrap() {
+            assert!(tile.rows() < 2 * METERS_EACH as usize);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn segments_are_merged_once_scans_have_paid_for_that_and_not_for_lookups() {
     let config = StoreConfig { block_rows: 4000, segment_batches: 32, merge_fan_in: 16, ..tiny() };
     let (model, replica) = corrected(900, 64, config).await;
