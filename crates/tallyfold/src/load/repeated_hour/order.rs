@@ -96,17 +96,21 @@ impl Night {
     }
 
     /// The positions of the times that a count from the `first` hour would only guess: the night has both hours,
-    /// and their series has them once and never turns back. Each has an hour if the order of all rows leaves it one.
+    /// and their series has them once and never turns back. Each has an hour if the rows can only be sorted by
+    /// instant, and that order leaves it one.
     pub fn lone_times(&self, first: Hour) -> Vec<(usize, Option<Hour>)> {
         let (mut latest, mut turned, mut lone) = (HashMap::new(), HashSet::new(), HashMap::new());
         // The other hour begins no sooner than at one position, and no later than at the other.
         let (mut soonest, mut last) = (0, usize::MAX);
+        let mut fits_local_order =
+            self.times.is_sorted_by(|one, next| first.step(one.micros, next.micros) >= 0);
         for (at, time) in self.times.iter().enumerate().filter(|it| it.1.is_repeated) {
             let before = latest.insert(time.series, time.micros).unwrap_or(time.micros);
             turned.extend((first.step(before, time.micros) < 0).then_some(time.series));
             match lone.remove(&(time.series, time.micros)) {
                 Some(twin) if !self.may_share => {
                     (soonest, last) = (soonest.max(twin + 1), last.min(at));
+                    fits_local_order &= twin + 1 == at;
                 }
                 _ => _ = lone.insert((time.series, time.micros), at),
             }
@@ -121,10 +125,15 @@ impl Night {
                 soonest.max(if goes_back(other, other) { at + usize::from(stays_back) } else { 0 });
             last = last.min(if goes_back(first, first) { at } else { last });
         }
+        // In an order by local time and series, or by series, a row's neighbours say nothing of its hour.
+        let mut seen = HashSet::new();
+        let mut runs = self.times.chunk_by(|one, next| one.series == next.series);
+        let fits_series_order = runs.all(|it| seen.insert(it[0].series));
+        let is_by_instant = soonest <= last && !fits_local_order && !fits_series_order;
         let hour =
             |at| [(at < soonest, first), (last <= at, first.other())].into_iter().find(|it| it.0);
         lone.into_values()
-            .map(|at| (at, hour(at).filter(|_| soonest <= last).map(|it| it.1)))
+            .map(|at| (at, hour(at).filter(|_| is_by_instant).map(|it| it.1)))
             .collect()
     }
 
@@ -205,8 +214,13 @@ mod tests {
     #[test]
     fn a_lone_time_has_the_hour_of_its_neighbours_or_none() {
         for (rows, hours) in [
-            ("a100 a200 a200 b200", "L"),
-            ("a100 b100 a200 b200 b200 a300 b300", "E"),
+            ("a100 a200 a200 b200", "?"),
+            ("a100 b100 a200 a200 b200 a300 b300", "?"),
+            ("a100 b100 a200 b200 b200 a300 b300", "?"),
+            ("a200 a230 a200 a230 b230", "?"),
+            ("a200 b200 c200 a200 c200", "E"),
+            ("a200 b200 a200 b200 c200", "L"),
+            ("a130 b130 a200 a230 a200 b200 a230 b230", "LL"),
             ("a200 b200 a230 b230 a200 a230", "EE"),
             ("a200 b200 a200", "?"),
             ("a100 a200 a200 a300 b100 b200 b300", "?"),
