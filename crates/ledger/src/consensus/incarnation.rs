@@ -31,7 +31,7 @@ use super::{
     incarnation_number::IncarnationNumbers,
     lease::{Promises, outgrown},
     machine::Machine,
-    original,
+    original::Origin,
     peers::Peers,
     presumed_loss::testify_until_accepted,
     runtime::OnHost,
@@ -240,15 +240,15 @@ async fn one_incarnation(
         let view = view.map_or_else(|| fresh.empty_view(), Ok)?;
         fresh.checkpoint(&view)?;
         fresh.keep_only(&view)?;
-        Ok((Arc::new(view), Log::rewrite(&host, &path, &salvage)?, salvage))
+        let origin = Origin::of(&host, &path);
+        Ok((Arc::new(view), Log::rewrite(&host, &path, &salvage)?, salvage, origin))
     };
-    let (view, segments, salvage) = node.suspect_index(node.host.io(start_afresh).await)?;
+    let (view, segments, salvage, origin) = node.suspect_index(node.host.io(start_afresh).await)?;
 
     let seen = node.cluster.high_water_mark.seen();
     let observed = salvage.unapplied(seen, &view.head.state.timeline_ids).map(|id| (id, seen));
     let loaded = IncarnationNumbers::load(&node.host, folder, node.config.me.id).await;
     let excused = excused::take(node).await;
-    let is_copy = original::is_copy(&node.host, folder).await;
     let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
     let ((report, written), writing) = (oneshot::channel(), replica.clone());
     node.host.spawn(async move { drop((report.send(writer.await), writing)) });
@@ -287,7 +287,7 @@ async fn one_incarnation(
         prospect: AsyncMutex::default(),
         may_go_on: AtomicBool::new(has_new_partner),
         excused,
-        is_copy,
+        is_copy: origin == Origin::Copy,
         refused: Mutex::default(),
         incarnation_numbers,
         observed,
@@ -306,7 +306,7 @@ async fn one_incarnation(
             make_way_for_faster_disks(node, &incarnation),
             watch_over_leaders(node, &incarnation),
             testify_until_accepted(node),
-            original::keep_declaring(&node.host, folder),
+            origin.keep_declaring(&node.host, folder),
         );
         Ok(())
     };

@@ -18,37 +18,50 @@ fn path(folder: &str) -> String {
     format!("{folder}/original")
 }
 
-/// Whether a folder is known to be a copy, in which no voter has taken part since it was made.
-pub(super) async fn is_copy(host: &Host, folder: &str) -> bool {
-    let (disk, path) = (host.clone(), path(folder));
-    let differs =
-        move || Some(frame::load::<u128>(&disk, &path).ok()?? != disk.identity(&path).ok()??);
-    host.io(differs).await.unwrap_or(false)
+/// What a folder's disk says of where it comes from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Origin {
+    /// The disk gives no identities.
+    Untold,
+    /// Nothing shows that it is a copy.
+    Original,
+    /// It is a copy, in which no voter has taken part since it was made.
+    Copy,
 }
 
-/// Declares a folder the original, for as long as its voter takes part.
-pub(super) async fn keep_declaring(host: &Host, folder: &str) {
-    loop {
-        let (disk, path) = (host.clone(), path(folder));
-        // Without the file a voter only knows less, so a disk that fails stops nothing.
-        if let Ok(false) = host.io(move || declare(&disk, &path)).await {
+impl Origin {
+    /// It blocks.
+    pub(super) fn of(disk: &Host, folder: &str) -> Self {
+        let path = path(folder);
+        let differs =
+            || Some(frame::load::<u128>(disk, &path).ok()?? != disk.identity(&path).ok()??);
+        match disk.identity("") {
+            Ok(None) => Self::Untold,
+            _ if differs() == Some(true) => Self::Copy,
+            _ => Self::Original,
+        }
+    }
+
+    /// Declares a folder the original, for as long as its voter takes part.
+    pub(super) async fn keep_declaring(self, host: &Host, folder: &str) {
+        if self == Self::Untold {
             return;
         }
-        sleep(RENEWED_EVERY).await;
+        loop {
+            let (disk, path) = (host.clone(), path(folder));
+            // Without the file a voter only knows less, so a disk that fails stops nothing.
+            let _ = host.io(move || declare(&disk, &path)).await;
+            sleep(RENEWED_EVERY).await;
+        }
     }
 }
 
-/// Says whether the disk gives identities.
-fn declare(disk: &Host, path: &str) -> Result<bool> {
-    if disk.identity("")?.is_none() {
-        return Ok(false);
-    }
+fn declare(disk: &Host, path: &str) -> Result<()> {
     let draft = format!("{path}.draft");
     let file = disk.create(&draft)?;
     file.write_at(0, &frame::seal(&disk.identity(&draft)?.unwrap_or_default()))?;
     file.sync()?;
-    disk.rename(&draft, path)?;
-    Ok(true)
+    Ok(disk.rename(&draft, path)?)
 }
 
 #[cfg(test)]
@@ -64,15 +77,15 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let host = Host::new(LocalMachine::new(root.path(), 1, 2 << 20).unwrap());
         let at = |path| root.path().join(path);
-        assert!(!is_copy(&host, "ledger").await);
-        assert!(declare(&host, &path("ledger")).unwrap());
+        assert_eq!(Origin::of(&host, "ledger"), Origin::Original);
+        declare(&host, &path("ledger")).unwrap();
         fs::rename(at("ledger"), at("moved")).unwrap();
-        assert!(!is_copy(&host, "moved").await);
+        assert_eq!(Origin::of(&host, "moved"), Origin::Original);
 
         fs::create_dir(at("ledger")).unwrap();
         fs::copy(at("moved/original"), at("ledger/original")).unwrap();
-        assert!(is_copy(&host, "ledger").await);
-        assert!(declare(&host, &path("ledger")).unwrap());
-        assert!(!is_copy(&host, "ledger").await);
+        assert_eq!(Origin::of(&host, "ledger"), Origin::Copy);
+        declare(&host, &path("ledger")).unwrap();
+        assert_eq!(Origin::of(&host, "ledger"), Origin::Original);
     }
 }
