@@ -23,7 +23,7 @@ A segment's block has a main tile, a tile of corrections and often one of late b
 
 The two that were kept serve different rows, so neither replaces the other. No stored format and no message changed.
 
-**Runs of the log.** Small batches were cached as blocks already. Now those of up to 32,768 rows are, once eight scans have read them. Neighbours in the log come from different producers, so their meters do not repeat.
+**Runs of the log.** Small batches were cached as blocks already. Now those of up to 32,768 narrow rows are, once eight scans have read them. Neighbours in the log come from different producers, so their meters do not repeat.
 The columns of few values then stand for the series. A filter on the tariff drops whole runs, sums by district come from totals, and the losers are cached as a segment's are.
 
 **Merges.** A segment counts the scans that read most of it. Neighbours are merged once the scans of all but the most scanned, weighted by rows, come to 64 times the rows of the whole.
@@ -73,7 +73,11 @@ The exact count of meters is a fifth. Getting to 2 ns takes a format in which a 
 - Sorting the log by labels was reckoned at 1 ns a row. The scan is about that, but each passing row's meter must be numbered, and that misses the cache.
 - The first rule for merges never fired. A scan with `tariff = …` looks like a lookup to the store, since it has a hash for the key index. The rule now goes by how many units are read.
 - Numbering all of a block's series in one sweep was to be ten times as cheap as looking up a fifth of them. The 2% of meters that were numbered late each cost two cache misses, and ate the gain.
+- A run was weighed by rows and bytes alone, so [a scan of a wide table passed the node's memory](bugs/limits/scan-of-a-wide-log-outgrows-the-node.md).
 
 ## Tests
+
+An independent check compared 16,000 answers over 60 random tables with a recomputation, beside restarts, erasure, expiry, `ALTER` and `as_of`. None was wrong, and a planted error was caught. It did not confirm that merges ran.
+`scripts/analysts`, at 20,000 meters, took 0.98 of the old CPU by the geometric mean, so **queries that are asked once gain nothing**. Two were 6 to 20% slower in both of two runs.
 
 `keyed::scans` compares scans of cached runs with a model, beside corrections, repeated keys, retraction, deletion, expiry, erasure and earlier snapshots. It also shows that scans bring on a merge and lookups do not.

@@ -22,3 +22,6 @@ That covers `cp`, `tar`, `rsync` and restores from a backup of files, but for an
 **What no fix can cover.** A snapshot of a whole volume, or a disk that only pretends to sync, keeps identities too. The voters then have exactly what they have in the case of P44, so whatever they do breaks one of the two. A limited wait only gives the wrong answer later.
 
 **Test.** The case, and `a_folder_is_a_copy_once_its_files_are_put_back_and_not_when_it_is_moved`. `ledger/absent-witness-of-restored-volumes` shows the rest, as an expected failure.
+
+**Two tests rest on their seeds.** At first the look at the folder took a step of its own on the disk, which shifted every simulated delay after it. Two tests then failed, and they pass again, unchanged, since that look shares a step.
+`files_come_from_a_near_replica_or_else_from_the_leader` counts what a paused voter tries to send, which is 3,860 B against its limit of 4,000. `a_ledger_that_its_disks_have_stopped_says_so` expects an error, but in a quarter of the shifted runs the batch waited for the ledger instead. That race was not traced.
