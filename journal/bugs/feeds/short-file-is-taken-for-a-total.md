@@ -9,3 +9,5 @@
 **Fix.** If a row has another time than the one above, and a number to the right of its sums, it takes six terms, or three and four significant digits. The cost is that a short total with its own time, an unknown label and such a number is saved.
 
 **Test.** The case.
+
+**That fix was undone, so this is open.** A further independent check found that it saved a total with a time and a further number (`feeds/short-total-with-a-time-is-saved`), and still refused other ids (`feeds/id-is-still-taken-for-a-total`). A wrong row is worse than a refusal that a flag ends.

@@ -9,3 +9,5 @@
 **Fix.** A run is weighed by its columns too, as a segment's block is, and its limit follows the node's memory. A node makes one at a time. Batches of very wide tables are read one by one.
 
 **Test.** `keyed::scans::a_scan_makes_no_block_of_batches_with_very_many_columns`.
+
+**Still open.** A text of 60 KB that all rows repeat counts once in that weight, but the block's check hashes it for each row. One scan then takes 2 to 3 s. `limits/repeated-long-text-stalls-a-scan` shows it.

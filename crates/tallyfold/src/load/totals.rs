@@ -170,17 +170,8 @@ impl Totals {
         let tolerance = |it: &Sum| if it.terms >= 12 && it.is_largest { 1e-3 } else { 1e-9 };
         let exact = || sums.iter().filter(|it| it.error <= tolerance(it));
         let terms = exact().map(|it| it.terms).max().unwrap_or(0);
-        // A row with its own time, and a number to the right of its sums, may have an id that is a short sum.
-        let has_own_time = values
-            .iter()
-            .filter(|it| it.data_type().is_temporal())
-            .any(|it| row > 0 && it.is_valid(row) && it.slice(row, 1) != it.slice(row - 1, 1));
-        let right = &values[sums[sums.len() - 1].column + 1..];
-        let has_reading = right.iter().any(|it| it.data_type().is_numeric() && it.is_valid(row));
-        let (least, least_if_exact) = if has_own_time && has_reading { (6, 3) } else { (3, 2) };
         let is_no_chance = exact().any(|it| {
-            it.terms >= least && it.is_largest
-                || it.terms >= least_if_exact && significant_digits(it.value) >= 4
+            it.terms >= 3 && it.is_largest || it.terms >= 2 && significant_digits(it.value) >= 4
         });
         // To the left of its sums, a total has no name, no time, or the time at which the table begins.
         let is_odd = columns.take(sums[sums.len() - 1].column).any(|(array, above)| {

@@ -102,7 +102,7 @@ impl Night {
         let (mut latest, mut turned, mut lone) = (HashMap::new(), HashSet::new(), HashMap::new());
         // The other hour begins no sooner than at one position, and no later than at the other.
         let (mut soonest, mut last) = (0, usize::MAX);
-        let mut fits_local_order =
+        let fits_local_order =
             self.times.is_sorted_by(|one, next| first.step(one.micros, next.micros) >= 0);
         for (at, time) in self.times.iter().enumerate().filter(|it| it.1.is_repeated) {
             let before = latest.insert(time.series, time.micros).unwrap_or(time.micros);
@@ -110,7 +110,6 @@ impl Night {
             match lone.remove(&(time.series, time.micros)) {
                 Some(twin) if !self.may_share => {
                     (soonest, last) = (soonest.max(twin + 1), last.min(at));
-                    fits_local_order &= twin + 1 == at;
                 }
                 _ => _ = lone.insert((time.series, time.micros), at),
             }
@@ -125,7 +124,7 @@ impl Night {
                 soonest.max(if goes_back(other, other) { at + usize::from(stays_back) } else { 0 });
             last = last.min(if goes_back(first, first) { at } else { last });
         }
-        // In an order by local time and series, or by series, a row's neighbours say nothing of its hour.
+        // In an order by local time, or by series, a row's neighbours say nothing of its hour.
         let mut seen = HashSet::new();
         let mut runs = self.times.chunk_by(|one, next| one.series == next.series);
         let fits_series_order = runs.all(|it| seen.insert(it[0].series));
@@ -218,8 +217,9 @@ mod tests {
             ("a100 b100 a200 a200 b200 a300 b300", "?"),
             ("a100 b100 a200 b200 b200 a300 b300", "?"),
             ("a200 a230 a200 a230 b230", "?"),
-            ("a200 b200 c200 a200 c200", "E"),
-            ("a200 b200 a200 b200 c200", "L"),
+            ("a200 b200 c200 a200 c200", "?"),
+            ("a200 b200 a200 b200 c200", "?"),
+            ("a200 b200 a200 b200 a230 b230", "??"),
             ("a130 b130 a200 a230 a200 b200 a230 b230", "LL"),
             ("a200 b200 a230 b230 a200 a230", "EE"),
             ("a200 b200 a200", "?"),
