@@ -388,7 +388,7 @@ impl Destination {
     }
 
     /// Whether a request is worth repeating. The library does that only until a reply has begun, and by its status.
-    async fn waits_to_repeat(&self, why: &object_store::Error, began: Instant) -> bool {
+    pub(crate) async fn waits_to_repeat(&self, why: &object_store::Error, began: Instant) -> bool {
         let repeats = may_pass(why) && began.elapsed() < self.longest_outage;
         if repeats {
             sleep(began.elapsed().clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;

@@ -23,6 +23,8 @@ const ENDPOINTS: [AmazonS3ConfigKey; 2] =
 /// A request is signed once, and S3 takes a signature for 15 minutes.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(600);
 const LONGEST_SILENCE: &str = "60s";
+/// All but uploads are timed by their silence alone. The library has a setting only for some total time.
+const NO_LIMIT: &str = "10years";
 /// The library cannot tell a slow upload from a silent server. This lets the largest part go at 30 KB/s.
 const LONGEST_UPLOAD: &str = "20min";
 /// The longest that any worker is given for one part.
@@ -167,6 +169,7 @@ fn open_bucket(
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), LONGEST_UPLOAD);
     let others = uploads
         .clone()
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), NO_LIMIT)
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), LONGEST_SILENCE);
     Ok(([Arc::new(others.build()?), Arc::new(uploads.build()?)], Path::parse(prefix)?))
 }

@@ -3,10 +3,12 @@
 //! Each method is one request to one node. Whether and where to try again is the caller's policy.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::{RequestBuilder, Response};
+use hyper::http::request::Builder;
+use hyper::{Method, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +18,10 @@ use crate::messages::{
     Answer, Format, Identity, Listed, ListedOffset, QueryRequest, Receipt, Saved, Status, Table,
 };
 use crate::metrics::Metrics;
+use crate::transport::{Limit, Transport};
 
-/// Longer than the server's own default, so that its reason for giving up is heard.
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
+/// How long a request may be silent. It is longer than a node's own limit, so that its reason for giving up is heard.
+const PATIENCE: Duration = Duration::from_secs(40);
 const LISTING_RETRIES: u32 = 8;
 
 /// Added to a query's own timeout, for the same reason.
@@ -27,9 +30,10 @@ const GRACE: Duration = Duration::from_secs(1);
 /// The way to one node. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Client {
-    http: reqwest::Client,
+    transport: Arc<Transport>,
     url: String,
-    timeout: Option<Duration>,
+    limit: Option<Limit>,
+    is_watched: bool,
     table_version: Option<String>,
 }
 
@@ -38,19 +42,37 @@ impl Client {
     /// version 11 send no number, and earlier ones no header.
     pub const RELEASE_HEADER: &str = "tallyfold-release";
     const NEWEST_VERSION: &str = "13";
+    /// How long a node may be silent while it makes a list of batches, for which it may have to fetch every manifest.
+    pub const LISTING_PATIENCE: Duration = Duration::from_secs(610);
 
     /// A client of the open node at `address`: a URL, or `host:port`. See also [`Credentials`].
     pub fn new(address: &str) -> Self {
         Credentials::default().client(address)
     }
 
-    pub(crate) fn over(http: reqwest::Client, url: String) -> Self {
-        Self { http, url, timeout: None, table_version: None }
+    pub(crate) fn over(transport: Transport, url: String) -> Self {
+        Self {
+            transport: transport.into(),
+            url,
+            limit: None,
+            is_watched: false,
+            table_version: None,
+        }
     }
 
-    /// The same client, giving up on each request after `timeout`.
+    /// The same client, giving up on each request after `timeout`, even if it is still moving.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout: Some(timeout), ..self.clone() }
+        Self { limit: Some(Limit::Total(timeout)), ..self.clone() }
+    }
+
+    /// The same client, for requests on which a node may work for so long without a word.
+    pub fn with_patience(&self, silence: Duration) -> Self {
+        Self { limit: Some(Limit::Silence(silence)), ..self.clone() }
+    }
+
+    /// The same client, which asks a silent node for its health, and so leaves a frozen one within seconds.
+    pub fn watched(&self) -> Self {
+        Self { is_watched: true, ..self.clone() }
     }
 
     /// The same client, whose batches are saved only in a table of this [version](Table::version).
@@ -133,8 +155,7 @@ impl Client {
         struct Retracted {
             snapshot: u64,
         }
-        let request =
-            self.http.delete(format!("{}{}", self.url, batch_path(table, producer, seq, "")));
+        let request = Request::new(Method::DELETE, &batch_path(table, producer, seq, ""));
         parse(&self.send(request).await?).map(|reply: Retracted| reply.snapshot)
     }
 
@@ -146,7 +167,8 @@ impl Client {
 
     /// Saves what a backup has of some batches of a keyed table, and gives the JSON of the reply.
     pub async fn restore_in_order(&self, batches: Bytes) -> Result<Bytes, Failure> {
-        self.send(self.http.post(format!("{}/v1/restore/batches", self.url)).body(batches)).await
+        self.send(Request { body: batches, ..Request::new(Method::POST, "/v1/restore/batches") })
+            .await
     }
 
     /// Moves a producer's offset over a range that has no rows.
@@ -200,19 +222,18 @@ impl Client {
         parse(&self.get(&path).await?).map(|listing: Listing| listing.offsets)
     }
 
-    fn putting(&self, path: &str, format: Format, body: Bytes) -> RequestBuilder {
+    fn putting(&self, path: &str, format: Format, body: Bytes) -> Request {
         let joint = if path.contains('?') { '&' } else { '?' };
         let version = self.table_version.as_ref().map(|it| format!("{joint}table_version={it}"));
-        let url = format!("{}{path}{}", self.url, version.unwrap_or_default());
-        self.http.put(url).header("content-type", format.content_type()).body(body)
+        let path = format!("{path}{}", version.unwrap_or_default());
+        Request::new(Method::PUT, &path).carrying(format.content_type(), body)
     }
 
     async fn save(&self, path: &str, format: Format, body: Bytes) -> Result<Saved, Failure> {
-        let request = self.putting(path, format, body);
-        let response = request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT)).send().await?;
+        let response = self.exchange(self.putting(path, format, body)).await?;
         let home = response.headers().get("tallyfold-home").and_then(|url| url.to_str().ok());
         let home = home.map(String::from);
-        let reply = body_of(response).await?;
+        let reply = body_of(response)?;
         Ok(Saved { receipt: parse(&reply)?, expired_rows: expired_rows_in(&reply)?, home })
     }
 
@@ -229,9 +250,8 @@ impl Client {
 
     /// Asks, and leaves the JSON of the [`Answer`] to be parsed when no clock is running.
     pub async fn ask_unparsed(&self, query: &QueryRequest) -> Result<Bytes, Failure> {
-        let request = self.http.post(format!("{}/v1/query", self.url)).json(query);
-        let allowed = query.timeout_ms.map(|ms| Duration::from_millis(ms) + GRACE);
-        send(request.timeout(self.timeout.or(allowed).unwrap_or(DEFAULT_TIMEOUT))).await
+        let patience = query.timeout_ms.map_or(PATIENCE, |ms| Duration::from_millis(ms) + GRACE);
+        self.send(Request { patience, ..Request::json("/v1/query", query)? }).await
     }
 
     /// A saved batch's rows, as an Arrow stream.
@@ -291,7 +311,8 @@ impl Client {
     }
 
     async fn list<T: DeserializeOwned>(&self, table: &str, query: &str) -> Result<Vec<T>, Failure> {
-        let lines = self.get(&table_path(table, &format!("batches{query}"))).await?;
+        let request = Request::new(Method::GET, &table_path(table, &format!("batches{query}")));
+        let lines = self.send(Request { patience: Self::LISTING_PATIENCE, ..request }).await?;
         lines.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()).map(parse).collect()
     }
 
@@ -313,17 +334,48 @@ impl Client {
 
     /// The body of any other resource, such as `/healthz`.
     pub async fn get(&self, path: &str) -> Result<Bytes, Failure> {
-        self.send(self.http.get(format!("{}{path}", self.url))).await
+        self.send(Request::new(Method::GET, path)).await
     }
 
     /// Posts JSON to any other resource.
     pub async fn post(&self, path: &str, body: &impl Serialize) -> Result<Bytes, Failure> {
-        let request = self.http.post(format!("{}{path}", self.url));
-        self.send(request.header(Self::RELEASE_HEADER, Self::NEWEST_VERSION).json(body)).await
+        let request = Request::json(path, body)?;
+        let head = request.head.header(Self::RELEASE_HEADER, Self::NEWEST_VERSION);
+        self.send(Request { head, ..request }).await
     }
 
-    async fn send(&self, request: RequestBuilder) -> Result<Bytes, Failure> {
-        send(request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await
+    async fn send(&self, request: Request) -> Result<Bytes, Failure> {
+        body_of(self.exchange(request).await?)
+    }
+
+    async fn exchange(&self, request: Request) -> Result<Response<Bytes>, Failure> {
+        let Request { path, head, body, patience } = request;
+        let limit = self.limit.unwrap_or(Limit::Silence(patience));
+        self.transport.exchange((&self.url, &path), (head, body), limit, self.is_watched).await
+    }
+}
+
+struct Request {
+    path: String,
+    head: Builder,
+    body: Bytes,
+    /// It holds unless the client has a limit of its own.
+    patience: Duration,
+}
+
+impl Request {
+    fn new(method: Method, path: &str) -> Self {
+        let head = Builder::new().method(method);
+        Self { path: path.into(), head, body: Bytes::new(), patience: PATIENCE }
+    }
+
+    fn carrying(self, content_type: &str, body: Bytes) -> Self {
+        Self { head: self.head.header("content-type", content_type), body, ..self }
+    }
+
+    fn json(path: &str, body: &impl Serialize) -> Result<Self, Failure> {
+        let body = serde_json::to_vec(body).map_err(std::io::Error::from)?;
+        Ok(Self::new(Method::POST, path).carrying("application/json", body.into()))
     }
 }
 
@@ -359,18 +411,14 @@ pub fn escaped(name: &str) -> String {
     name.bytes().map(escape).collect()
 }
 
-async fn send(request: RequestBuilder) -> Result<Bytes, Failure> {
-    body_of(request.send().await?).await
-}
-
-async fn body_of(response: Response) -> Result<Bytes, Failure> {
+fn body_of(response: Response<Bytes>) -> Result<Bytes, Failure> {
     #[derive(Deserialize)]
     struct Envelope {
         error: Refusal,
     }
 
     let status = response.status();
-    let body = response.bytes().await?;
+    let body = response.into_body();
     if status.is_success() {
         return Ok(body);
     }

@@ -3,12 +3,15 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use reqwest::{
-    Certificate, ClientBuilder,
-    header::{AUTHORIZATION, HeaderValue},
+use hyper::header::HeaderValue;
+use rustls_platform_verifier::BuilderVerifierExt;
+use tokio_rustls::rustls::{
+    ClientConfig, RootCertStore,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, pem::PemObject},
 };
 
-use crate::client::Client;
+use crate::{client::Client, transport::Transport};
 
 /// The flags that every command which talks to a cluster has. The default is to have neither.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -25,7 +28,7 @@ pub struct Credentials {
 }
 
 #[derive(Clone, Debug)]
-struct Authorities(Vec<Certificate>);
+struct Authorities(RootCertStore);
 
 impl Credentials {
     /// As the flags `--token` and `--ca` would give them.
@@ -56,28 +59,30 @@ impl Credentials {
     /// A client of the node at `address`.
     pub fn client(&self, address: &str) -> Client {
         let url = self.url(address);
-        let secure = || {
-            let token = self.token.clone().map(|token| (AUTHORIZATION, token));
-            let builder = builder().default_headers(token.into_iter().collect());
-            match &self.ca {
-                Some(Authorities(all)) => builder.tls_certs_only(all.clone()).build().ok(),
-                None => builder.build().ok(),
-            }
-        };
+        let is_secure = url.starts_with("https://");
+        let config = ClientConfig::builder_with_provider(crypto().into());
+        let config = config.with_safe_default_protocol_versions().expect("ring has them all");
+        let of_system = || config.clone().with_platform_verifier().ok();
         // On a system with no authorities, a client that trusts nobody says what is wrong.
-        let plain = || builder().tls_certs_only([]).build().expect("it has nothing to load");
-        let http = url.starts_with("https://").then(secure).flatten().unwrap_or_else(plain);
-        Client::over(http, url)
+        let tls = (is_secure && self.ca.is_none()).then(of_system).flatten().unwrap_or_else(|| {
+            let roots = self.ca.clone().map_or_else(RootCertStore::empty, |it| it.0);
+            config.with_root_certificates(roots)
+        });
+        let token = self.token.clone().filter(|_| is_secure);
+        Client::over(Transport::new(tls.with_no_client_auth(), token), url)
     }
 }
 
-/// The start of any HTTP client of this program.
-pub fn builder() -> ClientBuilder {
+/// The start of an HTTP client for anything but a node.
+pub fn builder() -> reqwest::ClientBuilder {
     // Fails only if it has been done before.
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
-    tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();
-    // A proxy would put its own latency and failures into every measurement.
+    crypto().install_default().ok();
     reqwest::Client::builder().no_proxy()
+}
+
+fn crypto() -> CryptoProvider {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+    ring::default_provider()
 }
 
 fn bearer(flag: &str) -> Result<HeaderValue> {
@@ -88,8 +93,10 @@ fn bearer(flag: &str) -> Result<HeaderValue> {
 }
 
 fn authorities(path: &str) -> Result<Authorities> {
-    let all = Certificate::from_pem_bundle(&std::fs::read(path)?)?;
+    let mut all = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(&std::fs::read(path)?) {
+        all.add(certificate?).context("it holds a bad certificate")?;
+    }
     ensure!(!all.is_empty(), "it holds no certificate");
-    builder().tls_certs_only(all.clone()).build().context("it holds a bad certificate")?;
     Ok(Authorities(all))
 }

@@ -29,12 +29,6 @@ impl Failure {
     }
 }
 
-impl From<reqwest::Error> for Failure {
-    fn from(error: reqwest::Error) -> Self {
-        Self::Unanswered(format!("{:#}", anyhow::Error::new(error)))
-    }
-}
-
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
         Self::Unanswered(error.to_string())

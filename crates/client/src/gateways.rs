@@ -189,7 +189,7 @@ async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
     attempt: impl Fn(&Client) -> Attempt,
     is_worth_retrying: impl Fn(&Failure) -> bool,
 ) -> Tried<T> {
-    let began = Instant::now();
+    let mut first_failure = None;
     let mut pause = FIRST_PAUSE;
     let (mut retries, mut first_port) = (0, None);
     loop {
@@ -199,8 +199,8 @@ async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
         if let Err(Failure::Unanswered(_)) = outcome {
             node.pass_over();
         }
-        // One frozen node may use up all the patience, and says nothing about the others.
-        let is_weary = retries > 0 && began.elapsed() > PATIENCE;
+        // The first attempt may have taken any time, over a slow link or at a frozen node.
+        let is_weary = first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE;
         if !outcome.as_ref().is_err_and(&is_worth_retrying) || is_weary {
             return Tried { outcome, retries, first_port };
         }

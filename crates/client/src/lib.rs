@@ -12,6 +12,7 @@ mod failure;
 mod gateways;
 mod messages;
 mod metrics;
+mod transport;
 
 pub use client::{Client, escaped, table_path};
 pub use credentials::{Credentials, builder};

@@ -38,7 +38,8 @@ impl Connection {
 
     /// The same gateways, for requests that take turns at them and are repeated.
     pub fn gateways(&self) -> Gateways {
-        Gateways::new(self.clients.clone()).passing_over(self.preferred.load(Relaxed))
+        let watched = self.clients.iter().map(Client::watched);
+        Gateways::new(watched).passing_over(self.preferred.load(Relaxed))
     }
 
     /// Makes a request that is safe to repeat, of one gateway after another until one can serve it.

@@ -8,6 +8,6 @@ crash or hang · unusual use · P55
 
 **Cause.** kafka/cluster.rs:18 gives each request 15 s in all, and :94 repeats it unchanged. kafka/writer.rs halves a batch only after a 413, and sends 64 partitions at once.
 
-**Fix.** It is open. This has been proposed: Time a request by its silence, or by its size. After a timeout, halve the batches and the number in flight, which the offsets make safe.
+**Fix.** A request is [timed by its silence](../../transfers-are-timed-by-silence.md), and the commands have no limits of their own. A frozen node is left after 12 s, where it was 15.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_body_that_keeps_moving_may_take_many_times_the_patience` in the client.

@@ -8,6 +8,6 @@ broken promise · unusual use · P56
 
 **Cause.** crates/backup/src/location.rs:167 gives downloads the limit that is meant for one part's upload. :162 counts the 30 s of retries from the request's start, and not from its last byte.
 
-**Fix.** It is open. This has been proposed: In `download_into`, drop the total limit, and after any progress resume with `If-Match` and new retries.
+**Fix.** Reads from a bucket have no total limit. After a fault a download asks for the rest, and each try that has brought a byte renews the 30 s of retries. It fails if the object's size, time or ETag has changed meanwhile. It costs nothing.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_download_goes_on_where_it_broke_off_but_only_in_the_same_object`.

@@ -8,6 +8,6 @@ broken promise · unusual use · P56
 
 **Cause.** crates/tallyfold/src/load/requests.rs:76 gives each of four batches of 8 MiB 40 s in all, and repeats them unchanged. kafka-never-saves-over-a-slow-link is the same mistake with another constant, and from reading so is crates/tallyfold/src/backup/restore/mod.rs:43.
 
-**Fix.** It is open. This has been proposed: In crates/client/src/client.rs:326, count a request's time from the last byte that moved. P12 bounds only the time after a body's end.
+**Fix.** A request is [timed by its silence](../../transfers-are-timed-by-silence.md), and a gateway no longer gives a body only five minutes in all.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_body_that_keeps_moving_may_take_many_times_the_patience` in the client.

@@ -12,12 +12,11 @@ use serde::Serialize;
 use tallyfold_backup::Inventory;
 use tallyfold_client::{Client, Failure, Gateways, QueryRequest};
 use tallyfold_model::Version;
-use tokio::time::sleep;
 
 use crate::connect::{self, Connection};
 
-const PROBE_EVERY: Duration = Duration::from_secs(2);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// This is longer than a gateway takes to try three workers in turn.
+const JOB_PATIENCE: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(4);
 
 pub struct Admin {
     connection: Connection,
@@ -27,12 +26,12 @@ pub struct Admin {
 impl Admin {
     pub fn new(args: &connect::Args) -> Self {
         let connection = Connection::new(args);
-        Self { gateways: Gateways::new(connection.clients.clone()), connection }
+        Self { gateways: connection.gateways(), connection }
     }
 
     /// What the cluster holds now.
     pub async fn inventory(&self) -> Result<Inventory> {
-        let get = async |to: &Client| watched(to, to.get("/v1/backup")).await;
+        let get = async |to: &Client| to.watched().get("/v1/backup").await;
         Ok(serde_json::from_slice(&self.connection.request(get).await?)?)
     }
 
@@ -40,7 +39,7 @@ impl Admin {
     /// does not use some version yet.
     pub async fn require_upgraded_gateways(&self, needed: Version) -> Result<()> {
         let check = async |to: &Client| {
-            let Ok(reply) = watched(to, to.get("/v1/backup")).await else { return Ok(()) };
+            let Ok(reply) = to.watched().get("/v1/backup").await else { return Ok(()) };
             let Some(active) = serde_json::from_slice::<Inventory>(&reply)?.active_version else {
                 bail!(
                     "{} runs an earlier release: upgrade it, name another gateway, or use the \
@@ -60,18 +59,19 @@ impl Admin {
     /// Runs a statement, at most once.
     pub async fn execute(&self, sql: &str) -> Result<()> {
         let request = QueryRequest::new(sql);
-        let ask = async |to: &Client| watched(to, to.ask_unparsed(&request)).await;
+        let ask = async |to: &Client| to.watched().ask_unparsed(&request).await;
         self.connection.request_once(ask).await.map(drop)
     }
 
     /// Posts what is safe to repeat.
-    pub async fn post(
-        &self,
-        path: &str,
-        body: &impl Serialize,
-        timeout: Duration,
-    ) -> Result<Bytes, Failure> {
-        self.request(|to| async move { to.with_timeout(timeout).post(path, body).await }).await
+    pub async fn post(&self, path: &str, body: &impl Serialize) -> Result<Bytes, Failure> {
+        self.request(|to| async move { to.post(path, body).await }).await
+    }
+
+    /// The same for a request that has workers write or read files, which may take long.
+    pub async fn post_job(&self, path: &str, body: &impl Serialize) -> Result<Bytes, Failure> {
+        self.request(|to| async move { to.with_patience(JOB_PATIENCE).post(path, body).await })
+            .await
     }
 
     /// Makes a request that is safe to repeat, at one gateway after another.
@@ -79,37 +79,6 @@ impl Admin {
         &self,
         attempt: impl Fn(Client) -> Attempt,
     ) -> Result<T, Failure> {
-        let attempt = |client: &Client| {
-            let client = client.clone();
-            let work = attempt(client.clone());
-            async move { watched(&client, work).await }
-        };
-        let tried = self.gateways.request(attempt).await;
-        match tried.outcome {
-            // The first try has used up all the patience by working.
-            Err(failure) if failure.is_retryable() && tried.retries == 0 => {
-                self.gateways.request(attempt).await.outcome
-            }
-            outcome => outcome,
-        }
-    }
-}
-
-async fn watched<T>(
-    gateway: &Client,
-    work: impl Future<Output = Result<T, Failure>>,
-) -> Result<T, Failure> {
-    let silence = async {
-        loop {
-            sleep(PROBE_EVERY).await;
-            let probe = gateway.with_timeout(PROBE_TIMEOUT);
-            if let Err(silence @ Failure::Unanswered(_)) = probe.get("/healthz").await {
-                return silence;
-            }
-        }
-    };
-    tokio::select! {
-        outcome = work => outcome,
-        silence = silence => Err(silence),
+        self.gateways.request(|client| attempt(client.clone())).await.outcome
     }
 }

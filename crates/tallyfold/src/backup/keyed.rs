@@ -8,10 +8,7 @@ use tallyfold_client::Client;
 use tallyfold_ingest::Restored;
 use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking};
 
-use super::{
-    progress::Progress,
-    restore::{Restore, TIMEOUT},
-};
+use super::{progress::Progress, restore::Restore};
 
 /// A run has at most so many batches, and only its first may take it past so many bytes of rows.
 const RUN_BATCHES: usize = 256;
@@ -62,9 +59,7 @@ impl Restore {
     async fn save_run(&self, table: &TableManifest, run: &[Batch]) -> Result<()> {
         let batches = Vec::from_iter(run.iter().map(Batch::keyed));
         let body = &Bytes::from(postcard::to_stdvec(&(self.temporary_name(table), batches))?);
-        let restore = |to: Client| async move {
-            to.with_timeout(TIMEOUT).restore_in_order(body.clone()).await
-        };
+        let restore = |to: Client| async move { to.restore_in_order(body.clone()).await };
         let restored: Vec<Restored> = serde_json::from_slice(&self.admin.request(restore).await?)?;
         ensure!(restored.len() == run.len(), "the gateway has not answered for every batch");
         for (batch, restored) in run.iter().zip(restored) {

@@ -20,13 +20,10 @@ use tokio::time::sleep;
 use super::{admin::Admin, marker::Marker, progress::Progress};
 use crate::{connect, shell::show::count};
 
-/// A gateway may try three holders in turn.
-pub(super) const PART_TIMEOUT: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(4);
 /// An erasure, a loss, a correction or an expiry ends a snapshot's backup. The next try keeps all that it did not change.
 const MOST_SNAPSHOTS: usize = 10;
 /// A pass is repeated if a file has been damaged during it, or the cluster has forgotten its snapshot.
 const MOST_PASSES: usize = 3;
-const TOUCHES_TIMEOUT: Duration = Duration::from_secs(60);
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
 const HOLD_RENEWAL: Duration = Duration::from_secs(1);
 
@@ -164,7 +161,10 @@ impl Backup {
     /// that one too.
     async fn catch_up(&self, mut overtaken: anyhow::Error, jobs: usize) -> Result<Manifest> {
         // Without the hold, the backup is only more likely to be overtaken again.
-        let hold = async || _ = self.admin.post("/v1/backup/hold-erasure", &(), HOLD_TIMEOUT).await;
+        let post = |to: tallyfold_client::Client| async move {
+            to.with_timeout(HOLD_TIMEOUT).post("/v1/backup/hold-erasure", &()).await
+        };
+        let hold = async || _ = self.admin.request(post).await;
         let renewals = async {
             loop {
                 sleep(HOLD_RENEWAL).await;
@@ -281,8 +281,7 @@ impl Backup {
         let Some(previous) = previous.filter(|it| it.has_all_bars && it.timeline.is_some()) else {
             return Ok(BTreeMap::new());
         };
-        let reply =
-            self.admin.post("/v1/backup/touches", &previous.snapshot, TOUCHES_TIMEOUT).await?;
+        let reply = self.admin.post("/v1/backup/touches", &previous.snapshot).await?;
         Ok(serde_json::from_slice(&reply)?)
     }
 
@@ -331,7 +330,7 @@ impl Backup {
             let mut reply = match request.existing[..] {
                 [file] if file.is_untouched && file.is_unchanged => PartReply::Unchanged(file.name),
                 _ => serde_json::from_slice(
-                    &self.admin.post("/v1/backup/parts", &request, PART_TIMEOUT).await?,
+                    &self.admin.post_job("/v1/backup/parts", &request).await?,
                 )?,
             };
             if let PartReply::Tagged(part, etags) = reply {

@@ -10,7 +10,7 @@ use tallyfold_backup::{
 use tallyfold_client::Failure;
 use tallyfold_model::TableId;
 
-use super::{progress::Progress, restore::Restore, save::PART_TIMEOUT};
+use super::{progress::Progress, restore::Restore};
 
 impl Restore {
     /// The files that they find sound, and the failure at which they have stopped, if there is one.
@@ -26,10 +26,7 @@ impl Restore {
             Progress::new("checking", files.iter().map(|(_, it)| it[0].file.name.rows).sum());
         let checks = stream::iter(files).map(async |(table, slices)| {
             let (file, check) = (slices[0].file, Check { source: self.source_of(table), slices });
-            self.admin
-                .post("/v1/restore/check", &check, PART_TIMEOUT)
-                .await
-                .map(|_| (table.id, file))
+            self.admin.post_job("/v1/restore/check", &check).await.map(|_| (table.id, file))
         });
         let (mut checks, mut sound) =
             (checks.buffer_unordered(2 * workers.max(1)), BTreeSet::new());
@@ -62,8 +59,7 @@ impl Restore {
                 slices,
                 wants_all_records: !table.kept_taken.is_empty(),
             };
-            let reply =
-                self.admin.post("/v1/restore/batches-of-files", &stretch, PART_TIMEOUT).await?;
+            let reply = self.admin.post_job("/v1/restore/batches-of-files", &stretch).await?;
             let StretchReply { reached, rows, expired_rows, expired_through, records } =
                 serde_json::from_slice(&reply)?;
             self.note_expired(table, expired_rows, expired_through);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use tallyfold_backup::{Manifest, RestoredStates, TableManifest};
 use tallyfold_model::{StateSource, TableId};
 
-use super::restore::{Restore, TIMEOUT};
+use super::restore::Restore;
 
 /// Takes their retentions from the tables that views outlive, and gives each with its table's name.
 pub fn defer_retentions(manifest: &mut Manifest) -> Vec<(String, Duration)> {
@@ -43,7 +43,7 @@ impl Restore {
         };
         let restored = restored().with_context(|| format!("the view {name} lacks its table"))?;
         self.admin
-            .post("/v1/restore/states", &restored, TIMEOUT)
+            .post("/v1/restore/states", &restored)
             .await
             .with_context(|| format!("view {name}"))?;
         Ok(())

@@ -1,9 +1,6 @@
 //! `tallyfold cluster give-up`: lists the batches whose every copy is destroyed, and gives them up.
 
-use std::{
-    io::{IsTerminal, stdin},
-    time::Duration,
-};
+use std::io::{IsTerminal, stdin};
 
 use anyhow::{Result, bail};
 use serde::Deserialize;
@@ -11,9 +8,6 @@ use serde_json::{Value, json};
 use tallyfold_client::{Client, table_path};
 
 use crate::connect::{self, Connection};
-
-/// A little longer than a gateway may take.
-const TIMEOUT: Duration = Duration::from_secs(610);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -78,7 +72,9 @@ struct Epoch {
 pub async fn run(Args { connect, table, confirm, predecessors }: Args) -> Result<()> {
     let connection = Connection::new(&connect);
     let path = table_path(&table, "lost");
-    let listing = connection.request(async |it| it.with_timeout(TIMEOUT).get(&path).await).await?;
+    let listing = connection
+        .request(async |it| it.with_patience(Client::LISTING_PATIENCE).get(&path).await)
+        .await?;
     let Listing { lost } = serde_json::from_slice(&listing)?;
     if lost.is_empty() {
         println!("no batch of {table} is lost");
@@ -101,7 +97,8 @@ pub async fn run(Args { connect, table, confirm, predecessors }: Args) -> Result
     if let Some(predecessors) = predecessors {
         consent["predecessors"] = predecessors.into();
     }
-    let post = async |it: &Client| it.with_timeout(TIMEOUT).post(&path, &consent).await;
+    let post =
+        async |it: &Client| it.with_patience(Client::LISTING_PATIENCE).post(&path, &consent).await;
     let reply: Value = serde_json::from_slice(&connection.request(post).await?)?;
     println!("{batches} batches are given up from snapshot {} on", reply["snapshot"]);
     Ok(())

@@ -39,8 +39,6 @@ const REQUEST_BYTES: usize = 16 << 10;
 const LARGEST_JSON_BYTES: usize = 10 << 20;
 /// A body is given space for this many times what has arrived of it, up to its announced size.
 const GROWTH: usize = 4;
-/// The longest that a body may take to arrive.
-const UPLOADING: Duration = Duration::from_secs(300);
 /// An upload is slow if it has not grown by one part in `STRIDES` within this time.
 const STRIDE_TIME: Duration = Duration::from_secs(5);
 const STRIDES: usize = 16;
@@ -177,7 +175,7 @@ async fn receive(request: Request, limit_bytes: usize, bodies: &Bodies) -> Resul
         }
         Ok(Upload { bytes: bytes.into(), _charge: charge })
     };
-    let upload = within(UPLOADING, "the body is too slow", gather).await;
+    let upload = gather.await;
     if upload.as_ref().is_err_and(|error| matches!(error.code, Code::TooLarge | Code::Overloaded)) {
         discard(chunks).await;
     }

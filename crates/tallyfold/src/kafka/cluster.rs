@@ -1,7 +1,7 @@
 //! The Tallyfold cluster, as a consumer uses it. Every request is safe to repeat, and is repeated
 //! until the cluster gives a verdict.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -9,13 +9,7 @@ use tallyfold_client::{Client, Failure, Format, Gateways, Identity, QueryRequest
 use tallyfold_model::{Code, Reason};
 
 use super::persist;
-use crate::{
-    connect::{self, Connection, KnownTable, is_refusal, is_refusal_for},
-    load::LISTING_TIMEOUT,
-};
-
-/// All partitions wait while a request to a frozen node does, so this is shorter than a client's usual.
-const TIMEOUT: Duration = Duration::from_secs(15);
+use crate::connect::{self, Connection, KnownTable, is_refusal, is_refusal_for};
 
 pub struct Cluster {
     gateways: Gateways,
@@ -69,9 +63,7 @@ impl Cluster {
 
     /// All of a table's batches, also those that have been removed.
     pub async fn identities(&self, table: &str) -> Result<Vec<Identity>> {
-        let list = |client: Client| async move {
-            client.with_timeout(LISTING_TIMEOUT).identities(table).await
-        };
+        let list = |client: Client| async move { client.identities(table).await };
         Ok(self.request(list).await?)
     }
 
@@ -85,7 +77,7 @@ impl Cluster {
     ) -> Result<Appended, Failure> {
         let (version, table) = (&condition(table), &table.spec.name);
         let attempt = |client: &Client| {
-            let client = client.with_timeout(TIMEOUT).for_version(version);
+            let client = client.for_version(version);
             async move {
                 client.append(table, producer, offsets.clone(), Format::Arrow, body.clone()).await
             }
@@ -141,7 +133,7 @@ impl Cluster {
         &self,
         attempt: impl Fn(Client) -> Attempt,
     ) -> Result<T, Failure> {
-        let attempt = |client: &Client| attempt(client.with_timeout(TIMEOUT));
+        let attempt = |client: &Client| attempt(client.clone());
         let request = || async { self.gateways.request(attempt).await.outcome };
         persist("asking the gateways of --url", request, Failure::is_retryable).await
     }

@@ -8,10 +8,7 @@ use tallyfold_client::{Failure, table_path};
 use tallyfold_ledger::IdentitySet;
 use tallyfold_model::BatchId;
 
-use super::{
-    identity::{LISTING_TIMEOUT, Source},
-    piece::Batch,
-};
+use super::{identity::Source, piece::Batch};
 use crate::connect::{Connection, KnownTable};
 
 /// The identities of one table's given-up batches.
@@ -22,7 +19,7 @@ impl GivenUp {
     pub async fn of(connection: &Connection, table: &KnownTable) -> Result<Option<Self>> {
         let path = table_path(&table.spec.name, "given-up");
         let listing = connection.request(async |to| {
-            match to.with_timeout(LISTING_TIMEOUT).get(&path).await {
+            match to.with_patience(tallyfold_client::Client::LISTING_PATIENCE).get(&path).await {
                 Err(Failure::Refused(it)) if it.status == 404 => Ok(None),
                 outcome => outcome.map(Some),
             }

@@ -13,10 +13,7 @@
 //! identities, whose batches never collide. So a new file is first *claimed* by a batch without rows, and
 //! the later claim gives way.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
@@ -32,7 +29,6 @@ use crate::connect::Connection;
 
 /// A producer may stick to one partition, so a large file is sent under several.
 const ROWS_A_PRODUCER: u64 = 1 << 18;
-pub const LISTING_TIMEOUT: Duration = Duration::from_secs(600);
 const LONGEST_LABEL: usize = 64;
 /// Every beginning of a first row may have to be tried, in a time that grows with the square of this.
 const LONGEST_HALF_LINE: usize = 64 << 10;
@@ -214,8 +210,7 @@ pub struct Saved {
 
 impl Saved {
     pub async fn list(connection: &Connection, table: &str) -> Result<Self> {
-        let listing =
-            connection.request(async |to| to.with_timeout(LISTING_TIMEOUT).identities(table).await);
+        let listing = connection.request(async |to| to.identities(table).await);
         Self::of(listing.await.context("listing the batches")?)
     }
 

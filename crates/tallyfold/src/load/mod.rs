@@ -48,7 +48,7 @@ use tokio::time::Instant;
 
 pub use self::{
     dialect::{column_named, members},
-    identity::{LISTING_TIMEOUT, was_saved_with},
+    identity::was_saved_with,
 };
 use self::{
     forgotten::Forgotten,

@@ -1,21 +1,13 @@
 //! What a load asks of the cluster. Each request is repeated until some gateway decides it.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use arrow::array::RecordBatch;
 use tallyfold_client::{Client, Format, Tried, compressed_arrow_stream};
 use tallyfold_model::{BatchId, Code};
 use tokio::task::spawn_blocking;
 
-use super::{
-    Loader,
-    cutter::widest_alike,
-    identity::{LISTING_TIMEOUT, Saved},
-};
+use super::{Loader, cutter::widest_alike, identity::Saved};
 use crate::connect::is_refusal;
-
-const BATCH_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// What has become of a batch without rows.
 #[derive(PartialEq)]
@@ -29,7 +21,7 @@ impl Loader {
     pub(super) async fn list(&self) -> Result<Saved> {
         let Self { table, gateways, .. } = self;
         let attempt = |client: &Client| {
-            let client = client.with_timeout(LISTING_TIMEOUT);
+            let client = client.clone();
             async move { client.identities(&table.spec.name).await }
         };
         Saved::of(gateways.request(attempt).await.outcome?)
@@ -75,7 +67,7 @@ impl Loader {
         let body = &spawn_blocking(move || compressed_arrow_stream(&rows)).await??;
         let version = &table.condition(widest_alike(table.spec.columns.len()), has_defaults);
         let attempt = |client: &Client| {
-            let client = client.with_timeout(BATCH_TIMEOUT).for_version(version);
+            let client = client.for_version(version);
             async move {
                 match replaced {
                     Some(old) => {
@@ -97,7 +89,7 @@ impl Loader {
     pub(super) async fn retract(&self, BatchId { producer, seq }: &BatchId) -> Result<()> {
         let Self { table, gateways, .. } = self;
         let attempt = |client: &Client| {
-            let client = client.with_timeout(BATCH_TIMEOUT);
+            let client = client.clone();
             async move { client.retract(&table.spec.name, producer, *seq).await }
         };
         match gateways.request(attempt).await.outcome {

@@ -10,7 +10,7 @@ use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{Code, RetentionWatermark, Tombstone};
 use tokio::task::spawn_blocking;
 
-use super::{Restore, TIMEOUT, is_on_the_way_to};
+use super::{Restore, is_on_the_way_to};
 use crate::{
     backup::{check::rows_in, declarations, progress::Progress},
     http::{RestoredBatch, RestoredTable},
@@ -99,7 +99,7 @@ impl Restore {
                     kept_taken,
                     offsets: Vec::new(),
                 };
-                self.admin.post("/v1/restore/table", &state, TIMEOUT).await?;
+                self.admin.post("/v1/restore/table", &state).await?;
             }
             // The batches that were left out must stay out, also if the retention grows later.
             let last = self.expired_through.borrow().get(&table.id).copied();
@@ -111,7 +111,7 @@ impl Restore {
                     kept_taken: IdentitySet::default(),
                     offsets: Vec::new(),
                 };
-                self.admin.post("/v1/restore/table", &state, TIMEOUT).await?;
+                self.admin.post("/v1/restore/table", &state).await?;
             }
         }
         Ok(())
@@ -139,7 +139,7 @@ impl Restore {
             offsets: offsets.next().unwrap_or_default().to_vec(),
         };
         loop {
-            self.admin.post("/v1/restore/table", &state, TIMEOUT).await?;
+            self.admin.post("/v1/restore/table", &state).await?;
             let Some(more) = offsets.next() else { return Ok(()) };
             state.offsets = more.to_vec();
         }
@@ -195,9 +195,7 @@ impl Restore {
             has_all_rows,
         };
         let described = &serde_json::to_string(&described)?;
-        let restore = |to: Client| async move {
-            to.with_timeout(TIMEOUT).restore(described, body.clone()).await
-        };
+        let restore = |to: Client| async move { to.restore(described, body.clone()).await };
         match self.admin.request(restore).await {
             Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => {
                 self.note_expired(table, record.rows as u64, batch.last_time);

@@ -40,7 +40,6 @@ use super::{
 };
 use crate::{connect, shell::show::count};
 
-pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 const DISTURBED: &str =
     "a table was changed while it was being restored, perhaps by another restore";
 
@@ -299,7 +298,7 @@ impl Restore {
     }
 
     async fn declare(&self, declaration: RestoredDeclaration) -> Result<()> {
-        self.admin.post("/v1/restore/declaration", &declaration, TIMEOUT).await?;
+        self.admin.post("/v1/restore/declaration", &declaration).await?;
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tallyfold_backup::{Manifest, RestoredDeclaration, TableManifest, ViewManifest};
 use tallyfold_model::TableId;
 
-use super::{DISTURBED, Restore, TIMEOUT, begun_in};
+use super::{DISTURBED, Restore, begun_in};
 use crate::backup::{
     declarations::{self, indexes_in, names_in},
     marker::Marker,
@@ -88,7 +88,7 @@ impl Restore {
             self.execute(&declarations::materialized_view(view)).await?;
         }
         for view in self.manifest.plain_views.iter().filter(is_missing) {
-            let made = self.admin.post("/v1/restore/view", view, TIMEOUT).await;
+            let made = self.admin.post("/v1/restore/view", view).await;
             made.with_context(|| format!("view {}", view.name))?;
         }
         for (name, notes) in &self.manifest.notes {

@@ -1,0 +1,62 @@
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::sleep;
+
+use crate::{Client, Failure};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+const PIECE_BYTES: usize = 16 << 10;
+
+/// A node that pauses after each piece of a body, and before its reply. It answers probes at once.
+fn node(after_a_piece: Duration, before_the_reply: Duration) -> Client {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(16).unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string());
+    let serve = async move |stream: TcpStream| {
+        let (mut stream, mut head) = (BufReader::new(stream), String::new());
+        while stream.read_line(&mut head).await? > "\r\n".len() {}
+        if let Some(length) = head.lines().find_map(|it| it.strip_prefix("content-length: ")) {
+            for _ in 0..length.parse::<usize>().unwrap() / PIECE_BYTES {
+                stream.read_exact(&mut vec![0; PIECE_BYTES]).await?;
+                sleep(after_a_piece).await;
+            }
+            sleep(before_the_reply).await;
+        }
+        stream.write_all(b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").await
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(async move { serve(stream).await });
+        }
+    });
+    client
+}
+
+async fn upload(to: &Client, pieces: usize) -> Result<Bytes, Failure> {
+    to.restore_in_order(vec![0; pieces * PIECE_BYTES].into()).await
+}
+
+#[tokio::test]
+async fn a_body_that_keeps_moving_may_take_many_times_the_patience() {
+    // All of it would fit into the kernel's buffer.
+    let slow = node(PATIENCE / 64, Duration::ZERO).with_patience(PATIENCE);
+    upload(&slow, 160).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_body_that_stands_still_is_given_up() {
+    let stuck = node(Duration::from_secs(3600), Duration::ZERO).with_patience(PATIENCE / 10);
+    assert!(matches!(upload(&stuck, 160).await, Err(Failure::Unanswered(_))));
+}
+
+#[tokio::test]
+async fn a_healthy_node_is_given_longer_at_the_next_try() {
+    let behind_a_tunnel = node(Duration::ZERO, 3 * PATIENCE).with_patience(2 * PATIENCE).watched();
+    assert!(upload(&behind_a_tunnel, 1).await.is_err());
+    upload(&behind_a_tunnel, 1).await.unwrap();
+}
