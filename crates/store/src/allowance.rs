@@ -5,8 +5,8 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-/// A shard may keep this part of the limit whatever the others have taken, or an idle one could starve it.
-const LEAST_SHARE: usize = 256;
+/// A shard may keep this part of an equal share whatever the others have taken, or an idle one could starve it.
+const LEAST_SHARE: usize = 4;
 
 /// One shard's part of the limit. A clone is another shard's, and has taken nothing.
 pub struct Allowance {
@@ -25,7 +25,8 @@ impl Allowance {
         self.all_bytes.fetch_add(bytes, Relaxed);
         let before = std::mem::replace(&mut self.own_bytes, bytes);
         let all_bytes = self.all_bytes.fetch_sub(before, Relaxed) - before;
-        all_bytes > self.limit_bytes && bytes > self.limit_bytes / LEAST_SHARE
+        let shares = LEAST_SHARE * Arc::strong_count(&self.all_bytes);
+        all_bytes > self.limit_bytes && bytes > self.limit_bytes / shares
     }
 
     /// The reverse, for holders that are too many to have a least share each.

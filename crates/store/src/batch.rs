@@ -37,8 +37,22 @@ impl From<&Entry> for Wanted {
 pub(crate) type Position = (Snapshot, Attempt);
 
 /// A position that no batch of a snapshot comes after.
-pub(crate) fn last_of(snapshot: Snapshot) -> Position {
+pub(crate) const fn last_of(snapshot: Snapshot) -> Position {
     (snapshot, Attempt { writer: WriterId(u64::MAX), serial: u64::MAX })
+}
+
+/// A position that no batch of a snapshot comes before.
+pub(crate) const fn first_of(snapshot: Snapshot) -> Position {
+    (snapshot, Attempt { writer: WriterId(0), serial: 0 })
+}
+
+/// The position just before another.
+pub(crate) fn previous((snapshot, Attempt { writer, serial }): Position) -> Position {
+    match (writer.0, serial) {
+        (0, 0) => last_of(snapshot.previous()),
+        (writer, 0) => (snapshot, Attempt { writer: WriterId(writer - 1), serial: u64::MAX }),
+        _ => (snapshot, Attempt { writer, serial: serial - 1 }),
+    }
 }
 
 /// The positions of a span's batches.

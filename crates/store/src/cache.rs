@@ -55,6 +55,10 @@ pub enum Subject {
     DeletedUnits(DeletionId, u64),
     /// The rows that a deletion has taken from one tile.
     DeletedRows(DeletionId, BlockId, usize),
+    /// The same for several deletions together.
+    JoinedDeletions(BlockId, usize),
+    /// The set of deletions that has this hash.
+    Deletions(u128),
     /// The rows of one tile that other rows with their keys have beaten.
     Losers(BlockId, usize),
     /// How often a few series of one tile have been read without those.
@@ -116,6 +120,12 @@ impl Cache {
 
     pub fn get<T: Any + Send + Sync>(&self, key: &Key) -> Option<Arc<T>> {
         let known = self.0.lock().get(key)?.0.clone();
+        Some(known.downcast().expect("each subject has one type"))
+    }
+
+    /// The same, for a value that is of no further use here.
+    pub fn take<T: Any + Send + Sync>(&self, key: &Key) -> Option<Arc<T>> {
+        let (_, (known, _)) = self.0.lock().remove(key)?;
         Some(known.downcast().expect("each subject has one type"))
     }
 

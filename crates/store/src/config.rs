@@ -3,6 +3,9 @@
 /// About the memory that a row of a narrow table takes while its block is coded.
 const CODING_BYTES_PER_ROW: usize = 128;
 
+/// About what a row takes while it is searched for and elected.
+pub(crate) const ELECTION_BYTES: usize = 512;
+
 /// The store's sizes. Tests make them tiny, to force the rare paths.
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -60,8 +63,18 @@ impl StoreConfig {
 
     /// The memory that a store counts for itself: its masks, and the rows that a compaction codes.
     pub fn own_memory_bytes(&self) -> usize {
-        (self.masks_budget_bytes / 4).saturating_mul(20)
+        (self.masks_budget_bytes / 4).saturating_mul(24)
             + self.blocks_at_once * self.block_rows * CODING_BYTES_PER_ROW
+    }
+
+    /// How many rows a resolver searches for at a time.
+    pub(crate) fn searched_rows(&self) -> usize {
+        (self.masks_budget_bytes / ELECTION_BYTES).max(1)
+    }
+
+    /// How many rows of a tile have their keys or their marks in memory at a time. A batch may have millions.
+    pub(crate) fn held_rows(&self) -> usize {
+        self.searched_rows().saturating_mul(5)
     }
 
     /// What each file of a log counts as dead. Every incarnation and every failed write begins one,

@@ -10,7 +10,10 @@ use tallyfold_host::Host;
 use tallyfold_model::{Error, Shard, Snapshot, Table, TableId, Version};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{allowance::Allowance, cache::Cache, config::StoreConfig, open_files::OpenFiles};
+use crate::{
+    allowance::Allowance, cache::Cache, config::StoreConfig, open_files::OpenFiles,
+    resolver::Grants,
+};
 
 /// The logs may take one in so many of the files that the process may have open, and so may the segments
 /// that lookups keep open. The rest is for scans, the ledger, peers and clients.
@@ -46,6 +49,8 @@ pub struct StoreContext {
     /// larger, and would drive it out.
     pub losers: Cache,
     pub patches: Cache,
+    /// The rows that deletions have taken from tiles, for the same reason.
+    pub deleted: Cache,
     /// The [runs of the log](crate::coalesced) as blocks. Those of a busy shard take about what its log does.
     pub runs: Cache,
     /// The pages of marks, which grow with every correction, and would drive out the guides of point reads.
@@ -53,11 +58,14 @@ pub struct StoreContext {
     /// Those guides, and the maps of their blocks' series. A topic's take 6 B a row, and others a tenth of that.
     pub guides: Cache,
     /// What the resolvers may keep: their tables of series, an index of the newest batches, marks that
-    /// are in no page yet, and the rows that were superseded last.
+    /// are in no page yet, and the rows that were superseded last, with and without their values.
     pub series_tables: Allowance,
     pub recent_keys: Allowance,
     pub recent_marks: Allowance,
     pub kept_rows: Allowance,
+    pub changes: Allowance,
+    /// What their chores take while they run.
+    pub chores: Grants,
     /// What the marks that are in no page, and the runs of sorts, may grow to while the disk takes none.
     pub unspilled: Allowance,
     /// What lookups may keep: filters of the keys in the logs, and open segments.
@@ -76,6 +84,7 @@ impl StoreContext {
             open_logs: OpenFiles::new(host.clone(), open_files),
             cache: Cache::new(budget_bytes / 16 * 5),
             losers: Cache::new(budget_bytes / 4),
+            deleted: Cache::new(budget_bytes / 2),
             patches: Cache::new(budget_bytes / 4 * 3),
             runs: Cache::new(budget_bytes / 4 * 3),
             pages: Cache::new(budget_bytes / 4),
@@ -83,6 +92,8 @@ impl StoreContext {
             series_tables: Allowance::new(budget_bytes),
             recent_keys: Allowance::new(budget_bytes / 4),
             kept_rows: Allowance::new(budget_bytes / 16),
+            changes: Allowance::new(budget_bytes / 2),
+            chores: Grants::new(&host, budget_bytes),
             recent_marks: Allowance::new(budget_bytes / 16),
             unspilled: Allowance::new(budget_bytes.saturating_mul(8)),
             lookups: Allowance::new(budget_bytes / 16),

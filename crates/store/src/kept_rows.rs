@@ -19,10 +19,11 @@ pub fn tiles_of(request: &Request) -> Result<Vec<Tile>> {
     let mut ceased = Vec::new();
     // The marks have the last word where a row may have been revived, or marked twice.
     for own in kept.chunk_by(|a, b| a.batch == b.batch) {
-        let (list, held) = (&shard.folder.superseded, &mut HeldMarks::default());
+        let keys = Vec::from_iter(own.iter().filter(|row| !row.is_certain).map(|row| row.key));
+        let (list, held) = (&shard.folder.superseded, &mut HeldMarks::of(&keys));
         ceased.extend(own.iter().copied().filter(|row| row.is_certain));
         for &row in own.iter().filter(|row| !row.is_certain) {
-            let (marks, _) = list.marks_of_key(row.batch, row.key, Some(needs), held)?;
+            let (marks, _) = list.marks_of_key((row.batch, row.key), Some(needs), held)?;
             let holds_at = |at| marks.iter().any(|mark| mark.holds_at(at));
             ceased.extend((!holds_at(needs.first) && holds_at(needs.last)).then_some(row));
         }

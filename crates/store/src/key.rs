@@ -11,13 +11,16 @@ use arrow::{
         TimestampMicrosecondType,
     },
 };
+use serde::{Deserialize, Serialize};
 use tallyfold_codec::Slice;
 use tallyfold_model::{ColumnType, Result, TableSpec, TimeSpan};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 /// Stands for some values: a lone number is itself, and anything else a hash of 128 bits. It has two
 /// halves so that it needs no more than a word's alignment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Fingerprint {
     pub high: i64,
     pub low: u64,
@@ -83,7 +86,7 @@ impl SeriesSieve {
 }
 
 /// A row's primary key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
     /// In microseconds, or 0 if the time column is no part of the key.
     pub time: i64,
@@ -91,6 +94,10 @@ pub struct Key {
 }
 
 impl Key {
+    pub const MIN: Self = Self { time: i64::MIN, series: Fingerprint { high: i64::MIN, low: 0 } };
+    pub const MAX: Self =
+        Self { time: i64::MAX, series: Fingerprint { high: i64::MAX, low: u64::MAX } };
+
     /// One of its hashes, for where a collision costs only time.
     pub fn hash_with(self, seed: u64) -> u64 {
         let words = [self.time as u64, hash_of(self.series)];

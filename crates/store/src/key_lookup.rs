@@ -163,13 +163,13 @@ fn may_be_among(
 }
 
 fn find_by_row<'a>(
-    tile: Option<Tile>,
+    mut tile: Option<Tile>,
     columns: &KeyColumns,
     wanted: impl Fn(usize) -> &'a [Key],
 ) -> Result<Vec<Hit>> {
     // Neighbouring rows mostly have one batch and one time.
     let (mut last, mut candidates) = (None, &[][..]);
-    filter_rows(tile, columns, |batch, key| {
+    filter_rows(&mut tile, (columns, usize::MAX), |batch, key| {
         if last.replace((batch, key.time)) != Some((batch, key.time)) {
             candidates = at_time(wanted(batch), key.time);
         }
@@ -177,15 +177,16 @@ fn find_by_row<'a>(
     })
 }
 
-/// Computes the key of every row, and gives those that are wanted of the batch at some place of the block.
+/// Computes the keys of a tile's next rows, and gives those that are wanted of the batch at some place of the block.
+/// It stops at the tile's end, or once it has about so many.
 pub fn filter_rows(
-    mut tile: Option<Tile>,
-    columns: &KeyColumns,
+    tile: &mut Option<Tile>,
+    (columns, most_hits): (&KeyColumns, usize),
     mut is_wanted: impl FnMut(usize, Key) -> bool,
 ) -> Result<Vec<Hit>> {
     let mut hits = Vec::new();
-    while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
-        let slice = tile.next_slice(SLICE_ROWS)?;
+    while let Some(tile) = tile.as_mut().filter(|it| !it.is_finished() && hits.len() < most_hits) {
+        let slice = tile.next_slice(SLICE_ROWS.min(most_hits))?;
         let keys = columns.keys(slice.rows(), |column| slice.column(column, None))?;
         let rows = keys.into_iter().zip(slice.batches()?).zip(slice.positions()?);
         let rows = rows.map(|((key, batch), row)| Hit { row, batch: batch as usize, key });

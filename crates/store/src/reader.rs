@@ -1,5 +1,6 @@
 //! Scans. A [`ShardReader`] is the proof that a shard held everything through some snapshot.
 
+use std::cell::LazyCell;
 use std::{iter, sync::Arc};
 
 use arrow::{array::RecordBatch, buffer::BooleanBuffer, datatypes::SchemaRef};
@@ -220,17 +221,23 @@ impl ShardReader {
             return Ok(BooleanBuffer::new_unset(count));
         };
         let needs = Needs { first: self.through, last: self.through, generation: self.generation };
-        let marks = folder.superseded.marks_of((batch.snapshot, batch.attempt), Some(needs))?;
-        let Some(marks) = marks else { return Ok(BooleanBuffer::new_unset(count)) };
-        let keys = columns.keys(count, |at| Ok(rows.column(at).clone()))?;
-        let values =
-            if marks.repeats.is_empty() { Vec::new() } else { fingerprints(rows.columns(), count) };
-        let mut won = HashSet::new();
-        let backwards = keys.into_iter().enumerate().rev().map(|(row, key)| {
-            marks.of_key(key).any(|mark| mark.holds_at(self.through))
-                || marks.winner_of(key).is_some_and(|it| it != values[row] || !won.insert(key))
-        });
-        Ok(Vec::from_iter(backwards).into_iter().rev().collect())
+        let position = (batch.snapshot, batch.attempt);
+        let (mut are_losers, mut won) = (vec![false; count], HashSet::new());
+        let slice_rows = folder.context.config.held_rows();
+        for (nth, are_losers) in are_losers.chunks_mut(slice_rows).enumerate().rev() {
+            let rows = rows.slice(nth * slice_rows, are_losers.len());
+            let keys = LazyCell::new(|| {
+                columns.keys(rows.num_rows(), |at| Ok(rows.column(at).clone())).unwrap_or_default()
+            });
+            let marks = folder.superseded.marks_among(position, Some(needs), || keys.clone())?;
+            let values = LazyCell::new(|| fingerprints(rows.columns(), rows.num_rows()));
+            for row in (0..are_losers.len()).rev().take_while(|_| marks.len() > 0) {
+                let key = keys[row];
+                are_losers[row] = marks.of_key(key).any(|mark| mark.holds_at(self.through))
+                    || marks.winner_of(key).is_some_and(|it| it != values[row] || !won.insert(key));
+            }
+        }
+        Ok(are_losers.into())
     }
 
     /// The last removal whose rows are being erased, or have been. No earlier snapshot is whole.

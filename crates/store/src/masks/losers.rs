@@ -3,7 +3,11 @@
 //! Finding one takes as long as scanning a hundred rows. So those of a whole tile are cached, and a later
 //! scan looks only at the marks of the batches that have changed since.
 
-use std::{cell::OnceCell, ops::RangeInclusive, sync::Arc};
+use std::{
+    cell::{LazyCell, OnceCell},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use hashbrown::HashSet;
 use roaring::RoaringBitmap;
@@ -14,7 +18,7 @@ use super::Masks;
 use crate::{
     batch::{Position, Wanted},
     cache::{BlockId, Subject},
-    key::{Key, fingerprints},
+    key::{Key, fingerprints, times_of},
     key_lookup::Hit,
     selection::Role,
     superseded::{BatchMarks, Edition, Needs},
@@ -38,7 +42,10 @@ struct Losers {
     outranked: RoaringBitmap,
 }
 
-/// The marks of some batches of a tile.
+/// Some marks of a batch, and the key at which its further ones start.
+type Piece = (Option<Arc<BatchMarks>>, Option<Key>);
+
+/// Some marks of a tile's batches.
 pub struct TileMarks<'a> {
     masks: &'a Masks,
     tile: &'a Tile,
@@ -85,7 +92,10 @@ impl Masks {
                 return self.losers_of_read_rows(tile);
             }
             known => {
-                let losers = self.all_losers(tile, known)?;
+                let mut losers = self.all_losers(tile, known)?;
+                if losers.superseded.len() > tile.rows() as u64 / 16 {
+                    losers.superseded.optimize();
+                }
                 let bytes =
                     losers.superseded.serialized_size() + losers.outranked.serialized_size();
                 cache.insert(subject, losers, bytes)
@@ -95,8 +105,12 @@ impl Masks {
     }
 
     fn losers_of_read_rows(&self, tile: &Tile) -> Result<RoaringBitmap> {
-        let marks = self.marks_of_read_rows(tile)?;
-        Ok(marks.superseded(self.as_of(), None)? | marks.outranked()?)
+        let mut rows = RoaringBitmap::new();
+        self.each_of_read_rows(tile, |marks| {
+            rows |= marks.superseded(self.as_of(), None)? | marks.outranked()?;
+            Ok(())
+        })?;
+        Ok(rows)
     }
 
     /// Those of a tile's batches whose losers may differ from some known ones, if the list can tell.
@@ -128,63 +142,96 @@ impl Masks {
         let whole = tile.shared(None, &[])?;
         let tile = whole.as_ref().unwrap_or(tile);
         if let Some((changed, known)) = known {
-            let needs = self.needs_between(&known);
-            let marks = self.marks_by(tile, |batch, _| match batch.position() {
-                batch if !changed.contains(&batch) => Ok(None),
+            let (needs, mut superseded) = (self.needs_between(&known), known.superseded.clone());
+            let first_piece = |batch: Wanted, _| match batch.position() {
+                batch if !changed.contains(&batch) => Ok((None, None)),
                 batch
                     if known.at < at
                         && let Some(added) = list.marks_added(batch, needs) =>
                 {
-                    Ok(Some(added.into()))
+                    Ok((Some(added.into()), None))
                 }
-                batch => self.marks_of(batch),
+                batch => self.piece_of(batch, Key::MIN),
+            };
+            self.each_round((tile, None), first_piece, |marks| {
+                superseded -= marks.superseded(known.at, Some(at))?;
+                superseded |= marks.superseded(at, Some(known.at))?;
+                Ok(())
             })?;
             // Marks that have been rewritten meanwhile may no longer say what held at the other snapshot.
             if list.edition() == known.edition {
-                let mut superseded = &known.superseded - marks.superseded(known.at, Some(at))?;
-                superseded |= marks.superseded(at, Some(known.at))?;
                 let (edition, outranked) = (known.edition.clone(), known.outranked.clone());
                 return Ok(Losers { edition, at, superseded, outranked });
             }
         }
         // The edition comes first, so that a rewrite of marks meanwhile makes it an old one.
-        let (edition, marks) = (list.edition(), self.marks(tile, |_, _| true)?);
-        let (superseded, outranked) = (marks.superseded(at, None)?, marks.outranked()?);
+        let (edition, (mut superseded, mut outranked)) = (list.edition(), Default::default());
+        let first_piece = |batch: Wanted, _| self.piece_of(batch.position(), Key::MIN);
+        self.each_round((tile, None), first_piece, |marks| {
+            superseded |= marks.superseded(at, None)?;
+            outranked |= marks.outranked()?;
+            Ok(())
+        })?;
         Ok(Losers { edition, at, superseded, outranked })
     }
 
-    pub(super) fn marks_of_read_rows<'a>(&'a self, tile: &'a Tile) -> Result<TileMarks<'a>> {
+    /// Visits the marks of the rows that the request reads, some at a time.
+    pub(super) fn each_of_read_rows(
+        &self,
+        tile: &Tile,
+        visit: impl FnMut(&TileMarks) -> Result<()>,
+    ) -> Result<()> {
         let is_keyed = self.request.selection.key.is_some();
-        let marks = self.marks(tile, |_, role| is_keyed && role != Role::None)?;
-        Ok(TileMarks { series: self.named_series(), ..marks })
+        let first_piece = |batch: Wanted, role| match is_keyed && role != Role::None {
+            true => self.piece_of(batch.position(), Key::MIN),
+            false => Ok((None, None)),
+        };
+        self.each_round((tile, self.named_series()), first_piece, visit)
     }
 
-    fn marks<'a>(
-        &'a self,
-        tile: &'a Tile,
-        is_wanted: impl Fn(Wanted, Role) -> bool,
-    ) -> Result<TileMarks<'a>> {
-        self.marks_by(tile, |batch, role| match is_wanted(batch, role) {
-            true => self.marks_of(batch.position()),
-            false => Ok(None),
-        })
+    fn piece_of(&self, batch: Position, key: Key) -> Result<Piece> {
+        let needs = self.request.selection.needs();
+        self.request.shard.folder.superseded.piece_of((batch, key), Some(needs))
     }
 
-    fn marks_of(&self, batch: Position) -> Result<Option<Arc<BatchMarks>>> {
-        self.request.shard.folder.superseded.marks_of(batch, Some(self.request.selection.needs()))
-    }
-
-    fn marks_by<'a>(
-        &'a self,
-        tile: &'a Tile,
-        of_batch: impl Fn(Wanted, Role) -> Result<Option<Arc<BatchMarks>>>,
-    ) -> Result<TileMarks<'a>> {
-        let mut by_batch = vec![None; self.batches().len()];
+    /// Visits the marks of a tile's batches in rounds of a bounded size. All those of one row come together.
+    fn each_round(
+        &self,
+        (tile, series): (&Tile, Option<&RangeInclusive<i64>>),
+        first_piece: impl Fn(Wanted, Role) -> Result<Piece>,
+        mut visit: impl FnMut(&TileMarks) -> Result<()>,
+    ) -> Result<()> {
+        let by_batch = vec![None; self.batches().len()];
+        let (mut round, mut count) = (TileMarks { masks: self, tile, by_batch, series }, 0);
+        let keys = LazyCell::new(|| self.keys_in(tile));
         for at in self.places_in(tile) {
             let (batch, role) = self.batches()[at];
-            by_batch[at] = of_batch(batch, role)?;
+            let (mut piece, mut next) = first_piece(batch, role)?;
+            loop {
+                count += piece.as_ref().map_or(0, |it| it.len());
+                match (&mut round.by_batch[at], piece) {
+                    (Some(marks), Some(piece)) => Arc::make_mut(marks).update(&piece),
+                    (marks, piece) => *marks = marks.take().or(piece),
+                }
+                if count >= self.request.shard.folder.context.config.held_rows() {
+                    visit(&round)?;
+                    round.by_batch.fill(None);
+                    count = 0;
+                }
+                let Some(key) = next.filter(|key| key <= keys.end()) else { break };
+                (piece, next) = self.piece_of(batch.position(), key.max(*keys.start()))?;
+            }
         }
-        Ok(TileMarks { masks: self, tile, by_batch, series: None })
+        visit(&round)
+    }
+
+    /// A range that has the keys of a tile's rows. A large batch lies in many tiles, each with some of its times.
+    fn keys_in(&self, tile: &Tile) -> RangeInclusive<Key> {
+        let column = self.request.selection.key.as_ref().and_then(|key| key.time);
+        let times = column.and_then(|column| tile.by_tick(column).ok()?);
+        let times = times.map_or(Vec::new(), |it| times_of(Some(it), tile.batches().len()));
+        let first = times.iter().min().map_or(Key::MIN, |&time| Key { time, ..Key::MIN });
+        first..=times.iter().max().map_or(Key::MAX, |&time| Key { time, ..Key::MAX })
     }
 }
 

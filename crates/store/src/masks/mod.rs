@@ -1,9 +1,10 @@
 //! The rows of a tile that do not count, by their positions.
 //!
-//! A deletion's predicate is tried on a tile once, and its rows are cached. So are a keyed table's [`losers`],
+//! The predicates of [`deletions`] are tried on a tile once, and their rows are cached. So are a keyed table's [`losers`],
 //! which are looked up by their keys. Either way the tile is given a mask, and its reader sees only the rows
 //! that count. Its totals are mended by a [`patch`].
 
+mod deletions;
 mod losers;
 mod patch;
 
@@ -12,14 +13,13 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use arrow::{array::ArrayRef, datatypes::Field};
 use roaring::RoaringBitmap;
 use tallyfold_codec::{Condition, Expression, Tile};
-use tallyfold_model::{Result, RetentionWatermark, Snapshot, TimeSpan};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot, Span, TimeSpan};
 
+pub use self::deletions::deleted;
 use self::patch::CachedPatch;
 use crate::{
     blocks::{OpenBlock, Request},
-    cache::Subject,
     key_lookup::KeyLookup,
-    removed::{Filter, row_by_row},
     selection::{Delta, Role},
 };
 
@@ -102,25 +102,34 @@ impl Masks {
         let Some(Delta { not_at, changed, .. }) = &self.request.selection.delta else {
             return Ok(RoaringBitmap::new());
         };
-        let marks = self.marks_of_read_rows(tile)?;
-        let mut rows = deleted(&self.request, &self.block, tile, |it| as_of < it)?;
-        if !rows.is_empty() {
-            rows -= marks.superseded(as_of, None)? | marks.superseded(*not_at, None)?;
-        }
-        // The other batches have their superseded rows in memory.
-        rows |= marks.rows(|batch, marks| match changed.must_open(batch) {
-            true => marks.superseded(*not_at, Some(as_of)),
-            false => Vec::new(),
+        let later = Span { after: as_of, through: *not_at };
+        let mut deleted = deleted(&self.request, &self.block, tile, later)?;
+        let (mut superseded, mut outranked) = (RoaringBitmap::new(), RoaringBitmap::new());
+        self.each_of_read_rows(tile, |marks| {
+            if !deleted.is_empty() {
+                deleted -= marks.superseded(as_of, None)? | marks.superseded(*not_at, None)?;
+            }
+            // The other batches have their superseded rows in memory.
+            let own = marks.rows(|batch, marks| match changed.must_open(batch) {
+                true => marks.superseded(*not_at, Some(as_of)),
+                false => Vec::new(),
+            })?;
+            if !deleted.is_empty() || !own.is_empty() {
+                outranked |= marks.outranked()?;
+            }
+            superseded |= own;
+            Ok(())
         })?;
+        let mut rows = deleted | superseded;
         if !rows.is_empty() {
-            rows -= self.deleted(tile)? | marks.outranked()?;
+            rows -= self.deleted(tile)? | outranked;
         }
         Ok(rows)
     }
 
     fn deleted(&self, tile: &Tile) -> Result<RoaringBitmap> {
         let last = self.as_of().max(self.request.selection.erased);
-        deleted(&self.request, &self.block, tile, |it| it <= last)
+        deleted(&self.request, &self.block, tile, Span::through(last))
     }
 }
 
@@ -132,45 +141,6 @@ fn retained(field: &Field, column: usize, watermark: RetentionWatermark) -> Cond
         return Condition::new(Expression::new(vec![column], spares));
     }
     Condition::during(field.data_type(), column, TimeSpan { first: watermark.0, ..TimeSpan::ALL })
-}
-
-/// The rows of a tile that the deletions of certain snapshots have taken.
-pub fn deleted(
-    request: &Request,
-    block: &OpenBlock,
-    tile: &Tile,
-    applies: impl Fn(Snapshot) -> bool,
-) -> Result<RoaringBitmap> {
-    let folder = &request.shard.folder;
-    let mut rows = RoaringBitmap::new();
-    for filter in block.filters.iter().filter(|filter| applies(filter.snapshot())) {
-        let subject = (folder.shard, Subject::DeletedRows(filter.id(), block.id, tile.index()));
-        rows |= &*folder.context.cache.get_or_make(subject, || {
-            let rows = matching(filter, block, tile)?;
-            let bytes = rows.serialized_size();
-            Ok((rows, bytes))
-        })?;
-    }
-    Ok(rows)
-}
-
-/// Tries a deletion on all the rows of a tile, whichever batches the scan wants, since others share the result.
-fn matching(filter: &Filter, block: &OpenBlock, tile: &Tile) -> Result<RoaringBitmap> {
-    let batches = block.batches.iter().flatten();
-    let is_reached = Vec::from_iter(batches.map(|(batch, _)| batch.snapshot <= filter.through()));
-    let mut matches = filter.matches()?;
-    if is_reached.contains(&false) {
-        matches = row_by_row(matches);
-    }
-    let mut rows = RoaringBitmap::new();
-    let mut tile = tile.reopened(Some(&is_reached), &[matches])?;
-    while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
-        for run in tile.next_slice(usize::MAX)?.positions()?.chunk_by(|a, b| a + 1 == *b) {
-            rows.insert_range(run[0]..=run[run.len() - 1]);
-        }
-    }
-    rows.optimize();
-    Ok(rows)
 }
 
 pub fn ranges(rows: &RoaringBitmap) -> Vec<Range<u32>> {

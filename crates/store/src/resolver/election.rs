@@ -2,19 +2,17 @@
 //!
 //! Every row but the one that counts has an open mark, which names the snapshot of a row that outranks it.
 //! So a new row need only be compared with the one that counts, and a removal matters only to the marks that
-//! name it. A mark is only ever made for a true rival, so doing any of this twice does no harm.
-
-use std::collections::{BTreeMap, btree_map::Entry};
+//! name it, which are [recounted](super::recount). A mark is only ever made for a true rival, so doing any of this twice does no harm.
 
 use tallyfold_model::{Result, Snapshot};
 
 use super::{contested::Contested, finds::Version, search::Order};
-use crate::{batch::Position, key::Key, shard_state::Rivals, superseded::Mark};
+use crate::{key::Key, superseded::Mark};
 
 /// What an election has decided about a row.
 #[derive(Clone, Copy)]
 pub enum Verdict {
-    /// It gets this open mark.
+    /// It gets this mark.
     Superseded(Mark),
     /// Its mark ends, as this one does.
     Revived(Mark),
@@ -122,74 +120,6 @@ impl Election for Arrivals<'_> {
             }
         }
         self.rows.clear();
-        Ok(())
-    }
-}
-
-/// Decides anew, from the snapshot of some removals on, about keys whose winners those may have taken.
-pub struct Recount<'a> {
-    at: Snapshot,
-    removed: &'a Rivals,
-    winners: BTreeMap<Key, Version>,
-    /// Only those that will get a verdict, since a key may have thousands.
-    losers: Vec<Version>,
-}
-
-impl<'a> Recount<'a> {
-    pub fn new(at: Snapshot, removed: &'a Rivals) -> Self {
-        Self { at, removed, winners: BTreeMap::new(), losers: Vec::new() }
-    }
-
-    /// Whether a mark of this batch is open, and may name a removed row.
-    pub fn doubts(&self, batch: Position, mark: &Mark) -> bool {
-        self.is_open(mark) && self.removed.may_have(mark.by, batch.0)
-    }
-
-    fn is_open(&self, mark: &Mark) -> bool {
-        mark.until == Mark::OPEN && mark.from < self.at
-    }
-}
-
-impl Election for Recount<'_> {
-    fn offer(&mut self, mut row: Version) {
-        let best = match self.winners.entry(row.key) {
-            Entry::Vacant(first) => {
-                first.insert(row);
-                return;
-            }
-            Entry::Occupied(best) => best.into_mut(),
-        };
-        if best.rank() == row.rank() {
-            row.marks.retain(|mark| !best.marks.contains(mark));
-            best.include_cluster_keys(&row);
-            return best.marks.extend(row.marks);
-        }
-        let loser = if best.rank() < row.rank() { std::mem::replace(best, row) } else { row };
-        let is_doubted = loser.marks.iter().any(|mark| self.doubts(loser.batch, mark));
-        if is_doubted || !loser.is_superseded_at(self.at) {
-            self.losers.push(loser);
-        }
-    }
-
-    fn decide(&mut self, mut give: impl FnMut(&Version, Verdict) -> Result<()>) -> Result<()> {
-        let winners = std::mem::take(&mut self.winners);
-        for loser in std::mem::take(&mut self.losers) {
-            let winner = &winners[&loser.key];
-            if winner.batch == loser.batch {
-                continue;
-            }
-            for mark in loser.marks.iter().filter(|mark| self.doubts(loser.batch, mark)) {
-                give(&loser, Verdict::Upheld(Mark { by: winner.batch.0, ..*mark }))?;
-            }
-            if !loser.is_superseded_at(self.at) {
-                give(&loser, superseded(&loser, winner.batch.0, self.at))?;
-            }
-        }
-        for winner in winners.values() {
-            for mark in winner.marks.iter().filter(|mark| self.is_open(mark)) {
-                give(winner, Verdict::Revived(Mark { until: self.at, ..*mark }))?;
-            }
-        }
         Ok(())
     }
 }

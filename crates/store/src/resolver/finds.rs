@@ -83,21 +83,22 @@ pub struct Finds<'a> {
     picked: Vec<Picked>,
     columns: Vec<(usize, PickedColumn)>,
     text_bytes: usize,
-    held: HeldMarks,
+    held: HeldMarks<'a>,
     found: &'a mut dyn FnMut(Version) -> Result<()>,
 }
 
 impl<'a> Finds<'a> {
     pub fn new(
         (rows, request): (&'a Rows<'a>, &'a Request),
-        keys: usize,
+        keys: &'a [Key],
         (counting_at, keeps_values): (Option<Snapshot>, bool),
         found: &'a mut dyn FnMut(Version) -> Result<()>,
     ) -> Self {
         let mut floors = request.selection.watermarks.clone();
         floors.newest = RetentionWatermark::NONE;
         let room_for_text = keeps_values.then_some(MOST_KEPT_TEXT_BYTES);
-        let (picked, columns, text_bytes, held) = Default::default();
+        let (picked, columns, text_bytes) = Default::default();
+        let (held, keys) = (HeldMarks::of(keys), keys.len());
         let expected_rows = keys.min(MOST_ROWS);
         Self {
             rows,
@@ -117,7 +118,7 @@ impl<'a> Finds<'a> {
 
     /// Lets go of the marks of the last unit or copy, so that a search holds those of only one.
     pub fn turn_to_other_batches(&mut self) {
-        self.held = HeldMarks::default();
+        self.held.clear();
     }
 
     /// Takes a row that is known to be there.
@@ -141,8 +142,11 @@ impl<'a> Finds<'a> {
         if key.time < self.floors.of(position.0).0 {
             return Ok(());
         }
-        let (marks, is_repeated) =
-            self.rows.shard.folder.superseded.marks_of_key(position, key, None, &mut self.held)?;
+        let (marks, is_repeated) = self.rows.shard.folder.superseded.marks_of_key(
+            (position, key),
+            None,
+            &mut self.held,
+        )?;
         if self.counting_at.is_some_and(|at| marks.iter().any(|mark| mark.holds_at(at))) {
             return Ok(());
         }
@@ -213,7 +217,8 @@ impl<'a> Finds<'a> {
     fn drop_deleted(&self, picked: &mut Vec<Picked>, rows: RecordBatch) -> Result<Vec<ArrayRef>> {
         let mut are_left = vec![true; picked.len()];
         for (nth, filter) in self.request.selection.filters().enumerate() {
-            let are_reached = Vec::from_iter(picked.iter().map(|row| row.filters.contains(&nth)));
+            let are_reached =
+                Vec::from_iter(picked.iter().map(|row| row.filters.binary_search(&nth).is_ok()));
             if are_reached.contains(&true) {
                 let (test, reached) = (filter.matches()?.test, only(&rows, &are_reached)?);
                 let tested = test.columns().iter().map(|&at| reached.column(at).clone());

@@ -3,13 +3,14 @@
 //! The outcome depends only on the rows and on the ledger's order, so replicas agree without a word. The
 //! resolver follows the shard in *steps*: at once when a reader waits, and otherwise [now and then](pace).
 //!
-//! 1. If the step begins with a removal, the marks that name a removed row are [decided again](election).
-//! 2. The keys of the new rows are compared with the [newest time](crate::series_table) of their series. Nearly all are
+//! 1. The keys of the new rows are compared with the [newest time](crate::series_table) of their series. Nearly all are
 //!    later, and that is all they cost.
-//! 3. For the others, an [index of recent keys](recent_keys) and the zone maps say which batches may have
+//! 2. For the others, an [index of recent keys](recent_keys) and the zone maps say which batches may have
 //!    them. For a batch that is merely late there are none.
-//! 4. Those batches are [searched](search) for the row that counts, and each loser is marked. The usual
+//! 3. Those batches are [searched](search) for the row that counts, and each [loser](election) is marked. The usual
 //!    [corrections] take a shorter way. If other keys are too many for a few searches, their rows are [sorted] on disk.
+//! 4. So far the step's retractions have been ignored. The marks that name their rows are now [decided again](recount),
+//!    all in one pass. For deletions, and for whatever is being erased, that is done before the first of these.
 //!
 //! Rows that are being erased are taken to be gone, whether or not this disk still has them. A `DELETE`
 //! is true of all the versions of a key or of none, so it needs no marks of its own.
@@ -20,12 +21,14 @@ mod corrections;
 mod election;
 mod finds;
 mod foresight;
+mod grants;
 mod guides;
 mod outcome;
 mod pace;
 mod points;
 mod proof;
 mod recent_keys;
+mod recount;
 mod rivals;
 mod rows;
 mod search;
@@ -42,6 +45,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use self::rows::{Stop, each_block, stops_of};
 pub use self::{
     foresight::{Expected, expect},
+    grants::Grants,
     guides::prepare_guides,
     pace::note_committed,
     proof::has_series,
@@ -57,7 +61,7 @@ use self::{
 use crate::{
     key::{Key, KeyColumns},
     shard::LocalShard,
-    shard_state::Rivals,
+    shard_state::StepRemovals,
     shipping::marks::has_fallen_behind,
     superseded::Progress,
 };
@@ -92,7 +96,7 @@ struct Resolver {
 enum Chore {
     Restore,
     BeginAgain(Progress),
-    Step(Span, Rivals),
+    Step(Span, StepRemovals),
     Prove(Snapshot),
     Foresee(Snapshot, Vec<Key>),
     Sweep,
@@ -144,8 +148,17 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
             sleep(HEAD_START).await;
             continue;
         }
+        let rows = match &chore {
+            Chore::Step(span, removed) => {
+                folder.shard_state.lock().weight_in(*span).saturating_add(removed.retracted_rows)
+            }
+            _ => 0,
+        };
+        let grant = folder.context.chores.reserve(rows);
+        let Some(grant) = folder.removed.run_until_cancelled(grant).await else { break };
         let outcome;
         let work = move |_: &Arc<LocalShard>| {
+            let _grant = grant;
             (Error::instead_of_panic(|| resolver.carry_out(chore)), resolver)
         };
         (outcome, resolver) = shard.io(work).await;
@@ -234,7 +247,7 @@ impl Resolver {
         let unresolved = Span { after: progress.through, through: state.followed() };
         if let Some(span) = self.unfinished {
             return (span.through <= unresolved.through)
-                .then(|| Chore::Step(span, state.rivals_removed_in(span)));
+                .then(|| Chore::Step(span, state.removals_of_step(span)));
         }
         let watermark =
             state.pinned.lowest().map_or(generation.watermark, |it| it.min(generation.watermark));
@@ -268,7 +281,7 @@ impl Resolver {
             Some(Chore::Foresee(progress.through, keys))
         };
         let spill = self.may_spill && folder.superseded.is_nearly_full();
-        span.map(|span| Chore::Step(span, state.rivals_removed_in(span)))
+        span.map(|span| Chore::Step(span, state.removals_of_step(span)))
             .or(upkeep)
             .or_else(foresee)
             .or(spill.then_some(Chore::Spill))
@@ -291,10 +304,10 @@ impl Resolver {
                 self.forget_rows();
             }
             Chore::Step(span, removed) => {
-                self.unfinished = Some(span);
+                let is_retry = self.unfinished.replace(span).is_some();
                 list.advance(|progress| progress.exact_from = progress.exact_from.max(erasing));
                 let (began, rows_before) = (Instant::now(), self.stepper.unsaved_rows);
-                self.stepper.step(&rows(span.through.max(erasing))?, span, &removed)?;
+                self.stepper.step(&rows(removed.as_of)?, span, (&removed, is_retry))?;
                 list.effort.lock().note_step(self.stepper.unsaved_rows - rows_before, began);
                 list.advance(|progress| progress.through = progress.through.max(span.through));
                 (self.unfinished, self.may_spill) = (None, true);

@@ -1,13 +1,14 @@
 //! Gathers what elections have decided, and has the list take it in. All that is here blocks.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use arrow::array::RecordBatch;
 use tallyfold_codec::Reader;
-use tallyfold_model::{Result, TimeSpan};
+use tallyfold_model::{Result, Snapshot, TimeSpan};
 
 use super::{election::Verdict, finds::Version, rows::Rows};
 use crate::{
@@ -25,6 +26,8 @@ pub struct Outcome<'a> {
     rows: &'a Rows<'a>,
     /// The batches of the step.
     pub arrived: BTreeMap<Position, Wanted>,
+    /// When each batch is retracted that the step still reads.
+    retracted: &'a BTreeMap<Position, Snapshot>,
     marks: BTreeMap<Position, BatchMarks>,
     repeated: BTreeMap<Position, BTreeSet<Key>>,
     /// Zone maps of the rows that have ceased or begun to count.
@@ -35,20 +38,30 @@ pub struct Outcome<'a> {
 }
 
 impl<'a> Outcome<'a> {
-    pub fn new(rows: &'a Rows<'a>) -> Self {
+    pub fn new(rows: &'a Rows<'a>, retracted: &'a BTreeMap<Position, Snapshot>) -> Self {
         let (arrived, marks, repeated, changes, kept, verdicts) = Default::default();
-        Self { rows, arrived, marks, repeated, changes, kept, verdicts }
+        Self { rows, arrived, retracted, marks, repeated, changes, kept, verdicts }
     }
 
-    /// How many have yet to be [entered](Self::enter).
-    pub fn verdicts(&self) -> usize {
-        self.verdicts
+    /// Has the list take in the verdicts so far, if they are many. All those on the last row must have been added.
+    pub fn enter_if_many(&mut self) -> Result<()> {
+        let config = &self.rows.shard.folder.context.config;
+        if self.verdicts < config.searched_rows() {
+            return Ok(());
+        }
+        // Each election within a batch decodes all of it, so the repeated keys gather for longer.
+        match self.repeated.values().map(BTreeSet::len).sum::<usize>() < config.held_rows() {
+            true => self.enter_marks(),
+            false => self.enter(),
+        }
     }
 
     pub fn add(&mut self, row: &Version, verdict: Verdict) {
         let &Version { key, batch, .. } = row;
         self.verdicts += 1;
+        let is_gone_at = |at| self.retracted.get(&batch).is_some_and(|&gone| gone <= at);
         let (mark, change) = match verdict {
+            Verdict::Superseded(mark) if is_gone_at(mark.from) => return,
             Verdict::Superseded(mark) => (mark, Some((mark.from, Sign::Ceased))),
             Verdict::Revived(mark) => (mark, Some((mark.until, Sign::Began))),
             Verdict::Upheld(mark) => (mark, None),
@@ -69,8 +82,8 @@ impl<'a> Outcome<'a> {
         self.changes.push(change);
     }
 
-    /// Moves all its verdicts into the list, and gives the size of the marks that are in no page.
-    pub fn enter(&mut self) -> Result<usize> {
+    /// Moves all its verdicts into the list.
+    pub fn enter(&mut self) -> Result<()> {
         let folder = &self.rows.shard.folder;
         let named = |(batch, keys)| Some((*self.arrived.get(&batch)?, keys));
         let repeated =
@@ -80,6 +93,10 @@ impl<'a> Outcome<'a> {
             &repeated.ok_or_else(|| folder.overtaken())?,
             &mut self.marks,
         )?;
+        self.enter_marks()
+    }
+
+    fn enter_marks(&mut self) -> Result<()> {
         let (mut changes, kept) =
             (std::mem::take(&mut self.changes), std::mem::take(&mut self.kept));
         let mut values = None;
@@ -98,7 +115,7 @@ impl<'a> Outcome<'a> {
         }
         changes.sort_by_key(|change| (change.at, change.batch));
         self.verdicts = 0;
-        Ok(folder.superseded.add(std::mem::take(&mut self.marks), changes, values))
+        self.rows.shard.folder.superseded.add(std::mem::take(&mut self.marks), changes, values)
     }
 }
 
@@ -119,17 +136,22 @@ fn elect_within_batches(
             copy.is_verified_by(&rows.table, batch.digest, &sent)
                 .then_some(())
                 .ok_or_else(damaged)?;
-            let keys = rows.columns.keys(sent.num_rows(), |at| Ok(sent.column(at).clone()))?;
-            let numbers =
-                versions_of(rows.columns.version.map(|at| sent.column(at).clone()), keys.len());
             let mut winners = BTreeMap::new();
-            for (row, key) in keys.into_iter().enumerate().filter(|(_, key)| repeated.contains(key))
-            {
-                let winner = winners.entry(key).or_insert(row);
-                *winner = if numbers[row] >= numbers[*winner] { row } else { *winner };
+            let slice_rows = rows.shard.folder.context.config.held_rows();
+            for first in (0..sent.num_rows()).step_by(slice_rows) {
+                let some = sent.slice(first, slice_rows.min(sent.num_rows() - first));
+                let (count, column) = (some.num_rows(), |at| some.column(at).clone());
+                let keys = rows.columns.keys(count, |at| Ok(column(at)))?;
+                let numbers = versions_of(rows.columns.version.map(column), count);
+                let values = LazyCell::new(|| fingerprints(some.columns(), count));
+                for (row, key) in keys.into_iter().enumerate().filter(|it| repeated.contains(&it.1))
+                {
+                    if winners.get(&key).is_none_or(|&(best, _)| best <= numbers[row]) {
+                        winners.insert(key, (numbers[row], values[row]));
+                    }
+                }
             }
-            let values = fingerprints(sent.columns(), sent.num_rows());
-            let repeats = winners.into_iter().map(|(key, row)| Repeat { key, winner: values[row] });
+            let repeats = winners.into_iter().map(|(key, (_, winner))| Repeat { key, winner });
             marks.entry(batch.position()).or_default().repeats.extend(repeats);
         }
     }

@@ -91,7 +91,7 @@ impl Proof {
         while rows_left > 0 {
             let Some(tile) = self.tiles.next_tile()? else { return Ok(false) };
             rows_left = rows_left.saturating_sub(tile.rows());
-            sightings.prove(tile, rows.columns, resolved)?;
+            sightings.prove(tile, rows, resolved)?;
         }
         Ok(true)
     }

@@ -127,7 +127,9 @@ impl RecentKeys {
     }
 
     fn insert(&mut self, tag: u32, source: Source) {
-        self.entries.insert_unique(spread(tag), (tag, source), |entry| spread(entry.0));
+        // A batch may have one key a million times, and equal entries would make one chain.
+        let entry = self.entries.entry(spread(tag), |it| *it == (tag, source), |it| spread(it.0));
+        entry.or_insert((tag, source));
     }
 
     /// Forgets the older half of its batches, if it takes too much memory. No source may be in use.

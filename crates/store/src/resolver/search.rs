@@ -99,7 +99,7 @@ impl Search<'_> {
             (order == Order::NewestFirst).then(|| stops.reverse());
         }
         let terms = (counting_at, self.keeps_values);
-        let finds = &mut Finds::new((self.rows, &request), keys.len(), terms, &mut found);
+        let finds = &mut Finds::new((self.rows, &request), keys, terms, &mut found);
         for stop in stops {
             sought.forget(&finds.finished, keys.len().saturating_sub(finds.finished.len()));
             match stop {
@@ -141,11 +141,19 @@ impl Search<'_> {
             each_block(&request, stop, |block| {
                 let is_read = block.batches.iter().flatten().map(|it| it.1 != Role::None);
                 let is_read = Vec::from_iter(is_read);
-                let find = |tile: &Tile| {
-                    let all = tile.shared(Some(&is_read), &[])?;
-                    filter_rows(all, self.rows.columns, |_, key| (sieve.admits)(key))
-                };
-                self.versions_in((&request, &block), find, &mut found)
+                let terms = (self.rows.columns, self.rows.shard.folder.context.config.held_rows());
+                for tile in tiles_of(&block, &request.conditions)? {
+                    let mut rest = tile.shared(Some(&is_read), &[])?;
+                    while let hits = filter_rows(&mut rest, terms, |_, key| (sieve.admits)(key))?
+                        && !hits.is_empty()
+                    {
+                        let Some(tile) = tile.shared(Some(&is_read), &request.conditions)? else {
+                            break;
+                        };
+                        self.versions_in((&request, &block), (tile, hits), &mut found)?;
+                    }
+                }
+                Ok(())
             })?;
         }
         Ok(())
@@ -213,20 +221,25 @@ impl Search<'_> {
     ) -> Result<()> {
         for block in request.open_unit(unit)? {
             let lookup = KeyLookup::new(&self.rows.shard.folder, block.id);
-            let find = |tile: &Tile| lookup.find(tile, self.rows.columns, |_| keys);
-            self.versions_in((request, &block), find, |version| finds.give(version))?;
+            for tile in tiles_of(&block, &request.conditions)? {
+                let hits = lookup.find(&tile, self.rows.columns, |_| keys)?;
+                self.versions_in((request, &block), (tile, hits), |version| finds.give(version))?;
+            }
         }
         Ok(())
     }
 
-    /// Gives the rows that `find` picks from each tile, less the deleted and expired ones.
+    /// Gives some rows of a tile, less the deleted and expired ones.
     fn versions_in(
         &self,
         (request, block): (&Request, &OpenBlock),
-        find: impl Fn(&Tile) -> Result<Vec<Hit>>,
+        (tile, mut hits): (Tile, Vec<Hit>),
         mut found: impl FnMut(Version) -> Result<()>,
     ) -> Result<()> {
-        let Rows { shard, table, columns, .. } = self.rows;
+        if hits.is_empty() {
+            return Ok(());
+        }
+        let Rows { shard, table, columns, as_of, .. } = self.rows;
         let batches = block.batches.as_deref().unwrap_or_default();
         let mut marks = vec![None; batches.len()];
         // Such a row is no rival of a late one. Those below the newest watermark may still be pinned.
@@ -234,43 +247,37 @@ impl Search<'_> {
         floors.newest = RetentionWatermark::NONE;
         let is_under_a_floor =
             |hit: &Hit| hit.key.time < floors.of(batches[hit.batch].0.snapshot).0;
-        for tile in tiles_of(block, &request.conditions)? {
-            let mut hits = find(&tile)?;
-            if hits.is_empty() {
-                continue;
-            }
-            let deleted = deleted(request, block, &tile, |_| true)?;
-            hits.retain(|hit| !deleted.contains(hit.row) && !is_under_a_floor(hit));
-            let all = 0..request.schema.fields().len();
-            let text_bytes: usize =
-                all.clone().map(|at| tile.longest_texts(&Expression::column(at))).sum();
-            let keeps_values =
-                self.keeps_values && text_bytes.saturating_mul(hits.len()) <= MOST_KEPT_TEXT_BYTES;
-            let rows = ranges(&RoaringBitmap::from_iter(hits.iter().map(|hit| hit.row)));
-            let (mut tile, mut hits) = (tile.only(&rows), hits.into_iter());
-            while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
-                let slice = tile.next_slice(usize::MAX)?;
-                let column = |at: Option<usize>| at.map(|at| slice.column(at, None)).transpose();
-                let cluster_keys = column(table.spec.cluster_by)?;
-                let cluster_keys = Arc::new(cluster_keys.map_or(KeySet::Any, |it| KeySet::of(&it)));
-                let numbers = versions_of(column(columns.version)?, slice.rows());
-                let values = keeps_values.then(|| rows_of(&slice, all.clone(), &request.schema));
-                let values = values.transpose()?.map(Arc::new);
-                for ((row, number), hit) in numbers.into_iter().enumerate().zip(&mut hits) {
-                    let (key, batch) = (hit.key, batches[hit.batch].0.position());
-                    let marks = match &mut marks[hit.batch] {
-                        Some(known) => known,
-                        unknown => unknown.insert(
-                            shard.folder.superseded.marks_of(batch, None)?.unwrap_or_default(),
-                        ),
-                    };
-                    // Of the rows that a batch has of one key, this may not be the one that counts.
-                    let is_alone = marks.winner_of(key).is_none();
-                    let values = values.clone().filter(|_| is_alone).map(|values| (values, row));
-                    let (cluster_keys, marks) =
-                        (cluster_keys.clone(), marks.of_key(key).copied().collect());
-                    found(Version { key, batch, number, cluster_keys, marks, values })?;
-                }
+        let deleted = deleted(request, block, &tile, Span::through(*as_of))?;
+        hits.retain(|hit| !deleted.contains(hit.row) && !is_under_a_floor(hit));
+        let all = 0..request.schema.fields().len();
+        let text_bytes: usize =
+            all.clone().map(|at| tile.longest_texts(&Expression::column(at))).sum();
+        let keeps_values =
+            self.keeps_values && text_bytes.saturating_mul(hits.len()) <= MOST_KEPT_TEXT_BYTES;
+        let rows = ranges(&RoaringBitmap::from_iter(hits.iter().map(|hit| hit.row)));
+        let (mut tile, mut each_hit) = (tile.only(&rows), hits.iter());
+        while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
+            let slice = tile.next_slice(usize::MAX)?;
+            let column = |at: Option<usize>| at.map(|at| slice.column(at, None)).transpose();
+            let cluster_keys = column(table.spec.cluster_by)?;
+            let cluster_keys = Arc::new(cluster_keys.map_or(KeySet::Any, |it| KeySet::of(&it)));
+            let numbers = versions_of(column(columns.version)?, slice.rows());
+            let values = keeps_values.then(|| rows_of(&slice, all.clone(), &request.schema));
+            let values = values.transpose()?.map(Arc::new);
+            for ((row, number), hit) in numbers.into_iter().enumerate().zip(&mut each_hit) {
+                let (key, batch) = (hit.key, batches[hit.batch].0.position());
+                let own = hits.iter().filter(|it| it.batch == hit.batch).map(|it| it.key);
+                let list = &shard.folder.superseded;
+                let marks = match &mut marks[hit.batch] {
+                    Some(known) => known,
+                    unknown => unknown.insert(list.marks_among(batch, None, || own.collect())?),
+                };
+                // Of the rows that a batch has of one key, this may not be the one that counts.
+                let is_alone = marks.winner_of(key).is_none();
+                let values = values.clone().filter(|_| is_alone).map(|values| (values, row));
+                let (cluster_keys, marks) =
+                    (cluster_keys.clone(), marks.of_key(key).copied().collect());
+                found(Version { key, batch, number, cluster_keys, marks, values })?;
             }
         }
         Ok(())

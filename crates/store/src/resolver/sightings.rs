@@ -63,15 +63,15 @@ impl Sightings {
         }
     }
 
-    /// Takes in a tile of a step's new rows, and adds its suspects.
+    /// Takes in the next rows of a tile of a step, and adds their suspects.
     pub fn show(
         &mut self,
         (rows, step, are_unerased): (&Rows, Span, bool),
-        (mut tile, batches): (Tile, &[(Wanted, Role)]),
-        suspects: &mut Vec<Suspect>,
+        (tile, batches): (&mut Tile, &[(Wanted, Role)]),
+        (suspects, is_first): (&mut Vec<Suspect>, bool),
     ) -> Result<()> {
-        let slices = Runs::all_of(&mut tile, rows.columns, rows.columns.version)?;
-        if let Some(first) = slices.first() {
+        let slices = Runs::next_of(tile, rows, rows.columns.version)?;
+        if let Some(first) = slices.first().filter(|_| is_first) {
             self.cover(rows, step, &first.times)?;
         }
         self.show_runs(&slices, batches, (true, are_unerased), |suspect| suspects.push(suspect));
@@ -80,22 +80,19 @@ impl Sightings {
     }
 
     /// Takes in that the rows of a tile are committed and unerased. They need not be `resolved`.
-    pub fn prove(
-        &mut self,
-        mut tile: Tile,
-        columns: &KeyColumns,
-        resolved: Snapshot,
-    ) -> Result<()> {
-        let mut cursor = Cursor::default();
-        for runs in Runs::all_of(&mut tile, columns, None)? {
-            let (mut table, mut end) = (self.table.write(), 0);
-            for (series, times) in runs.each() {
-                end += times.len();
-                cursor.turn_to(runs.batch_before(end));
-                times.iter().max().into_iter().for_each(|&it| table.prove(&mut cursor, series, it));
+    pub fn prove(&mut self, mut tile: Tile, rows: &Rows, resolved: Snapshot) -> Result<()> {
+        while !tile.is_finished() {
+            let mut cursor = Cursor::default();
+            for runs in Runs::next_of(&mut tile, rows, None)? {
+                let (mut table, mut end) = (self.table.write(), 0);
+                for (series, times) in runs.each() {
+                    end += times.len();
+                    cursor.turn_to(runs.batch_before(end));
+                    times.iter().max().inspect(|&&it| table.prove(&mut cursor, series, it));
+                }
             }
+            self.fit(resolved);
         }
-        self.fit(resolved);
         Ok(())
     }
 
@@ -230,13 +227,11 @@ impl Sightings {
     /// Takes in the rows that some earlier batches have of some times. If that is all times, it indexes them.
     fn read(&mut self, rows: &Rows, step: Span, span: Span, times: Option<TimeSpan>) -> Result<()> {
         rows.visit(span, times, |mut tile, batches| {
-            self.show_runs(
-                &Runs::all_of(&mut tile, rows.columns, None)?,
-                batches,
-                (times.is_none(), false),
-                |_| (),
-            );
-            self.fit(step.through);
+            while !tile.is_finished() {
+                let slices = Runs::next_of(&mut tile, rows, None)?;
+                self.show_runs(&slices, batches, (times.is_none(), false), |_| ());
+                self.fit(step.through);
+            }
             Ok(())
         })
     }
@@ -304,17 +299,19 @@ impl Runs {
         })
     }
 
-    fn all_of(tile: &mut Tile, columns: &KeyColumns, version: Option<usize>) -> Result<Vec<Self>> {
-        let mut all = Vec::new();
-        while !tile.is_finished() {
-            let slice = tile.next_slice(SLICE_ROWS)?;
+    /// Those of as many of a tile's next rows as may be held.
+    fn next_of(tile: &mut Tile, rows: &Rows, version: Option<usize>) -> Result<Vec<Self>> {
+        let (mut all, mut room) = (Vec::new(), rows.shard.folder.context.config.held_rows());
+        while !tile.is_finished() && room > 0 {
+            let slice = tile.next_slice(SLICE_ROWS.min(room))?;
+            room = room.saturating_sub(slice.rows());
             if slice.rows() > 0 {
                 let batches =
                     if let &[only] = tile.batches() { vec![only] } else { slice.batches()? };
                 let versions = version.map(|at| slice.column(at, None)).transpose()?;
                 let versions =
                     versions.map_or(Vec::new(), |it| versions_of(Some(it), slice.rows()));
-                all.push(Self { versions, ..Self::of(&slice, columns, batches)? });
+                all.push(Self { versions, ..Self::of(&slice, rows.columns, batches)? });
             }
         }
         Ok(all)

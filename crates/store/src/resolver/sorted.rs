@@ -1,7 +1,7 @@
 //! Holds an election of more rows than fit into memory. All that is here blocks.
 //!
 //! To search for a few keys at a time would read the same rows again and again, and write the same pages. So
-//! the rows are read once and sorted by key, and the verdicts are sorted by batch.
+//! the rows are read once and sorted by key, and the verdicts are sorted by batch and key.
 
 use std::sync::Arc;
 
@@ -25,11 +25,11 @@ const MOST_PARTS: u64 = 1024;
 
 /// A key, a batch, a version, and one open mark or zeros. A row with several marks has a record for each.
 type RowRecord = [u64; 10];
-/// A batch, a kind of verdict, its mark, and a key.
+/// A batch, a key, a kind of verdict, and its mark.
 type VerdictRecord = [u64; 10];
 
-/// Decides about all the keys that a filter admits, by their rows in a span. The verdicts come batch
-/// by batch. If a full disk leaves no room to sort them all, it takes the keys in parts.
+/// Decides about all the keys that a filter admits, by their rows in a span. The verdicts come in the
+/// order of the list. If a full disk leaves no room to sort them all, it takes the keys in parts.
 pub fn elect(
     search: &Search,
     (filter, span): (KeyFilter, Span),
@@ -129,11 +129,11 @@ fn record_of_verdict(row: &Version, verdict: Verdict) -> VerdictRecord {
         Verdict::Upheld(mark) => words(2, mark),
         Verdict::Repeated => [3, 0, 0, 0],
     };
-    [snapshot, writer, serial, kind, from, until, by, time, high, low]
+    [snapshot, writer, serial, time, high, low, kind, from, until, by]
 }
 
 fn verdict_of(record: VerdictRecord, cluster_keys: &Arc<KeySet>) -> (Version, Verdict) {
-    let [snapshot, writer, serial, kind, from, until, by, time, high, low] = record;
+    let [snapshot, writer, serial, time, high, low, kind, from, until, by] = record;
     let row = row_of([time, high, low, snapshot, writer, serial, 0, 0, 0, 0], cluster_keys);
     let mark =
         Mark { key: row.key, from: Snapshot(from), until: Snapshot(until), by: Snapshot(by) };

@@ -1,33 +1,34 @@
 //! Takes the batches and the removals of one span into the superseded list. All that is here blocks.
 
+use std::collections::BTreeMap;
+
 use tallyfold_model::{Code, Error, Result, Snapshot, Span};
 
 use super::{
     contested::{Contested, KeyFilter},
     corrections::{Corrections, MOST_RIVALS, Wholesale},
-    election::{Arrivals, Election, Recount, Verdict},
+    election::{Arrivals, Election, Verdict},
     finds::Version,
     foresight::Foreseen,
     outcome::Outcome,
+    recount::{Recount, Terms},
     rows::Rows,
     search::{Order, Quest, Search},
     sightings::{Sightings, Suspect},
     sorted,
 };
 use crate::{
-    allowance::Allowance,
-    batch::last_of,
     folder::Folder,
     key::Key,
     series_table::{Losses, Standing},
-    shard_state::Rivals,
-    superseded::Page,
+    shard_state::StepRemovals,
+    superseded::{Page, PageRange},
 };
 
-/// About what a row takes while it is searched for and elected.
-const ELECTION_BYTES: usize = 512;
 /// More losers than this at a time are not kept in memory. They share their blocks, which are cheap to read again.
 const MOST_KEPT_ROWS: usize = 4096;
+/// A search for the most keys may find so many rows for each. If there are more, those keys are sorted.
+const ROWS_A_KEY: usize = 4;
 /// A sort first looks at so many earlier rows for each key, and each further one at so many times more.
 const LOOK_BACK_GROWTH: u64 = 4;
 
@@ -42,8 +43,6 @@ enum Shortcut<'a> {
 pub struct Stepper {
     pub sightings: Sightings,
     foreseen: Foreseen,
-    recent_marks: Allowance,
-    unspilled_marks: Allowance,
     /// How many rows are searched for at a time.
     most_rows: usize,
     /// What a restart would have to do again.
@@ -53,13 +52,10 @@ pub struct Stepper {
 
 impl Stepper {
     pub fn new(folder: &Folder) -> Self {
-        let context = &folder.context;
         Self {
             sightings: Sightings::new(folder),
             foreseen: Foreseen::default(),
-            recent_marks: context.recent_marks.clone(),
-            unspilled_marks: context.unspilled.clone(),
-            most_rows: (context.config.masks_budget_bytes / ELECTION_BYTES).max(1),
+            most_rows: folder.context.config.searched_rows(),
             unsaved_rows: 0,
             unsaved_searches: 0,
         }
@@ -74,34 +70,50 @@ impl Stepper {
         self.foreseen.search(&Search { rows, sightings: &self.sightings, keeps_values: true }, keys)
     }
 
-    /// The span's removals all take effect at its first snapshot, or are being erased.
-    pub fn step(&mut self, rows: &Rows, span: Span, removed: &Rivals) -> Result<()> {
-        let (outcome, folder) = (&mut Outcome::new(rows), &rows.shard.folder);
-        // A step that fails drops these, since it may have had removals.
+    /// `rows` must be as of the removals' snapshot.
+    pub fn step(
+        &mut self,
+        rows: &Rows,
+        span: Span,
+        (removed, is_retry): (&StepRemovals, bool),
+    ) -> Result<()> {
+        let (outcome, at) = (&mut Outcome::new(rows, &removed.later), Snapshot(span.after.0 + 1));
+        if !removed.first.is_empty() {
+            let (batches, retracted) = (Span::through(span.after), &BTreeMap::new());
+            self.recount(rows, Terms { at, batches, removed: &removed.first, retracted }, outcome)?;
+        }
+        self.take_arrivals(rows, span, outcome)?;
+        // An earlier try may have left marks that name rows which are being erased by now.
+        if !removed.later.is_empty() || is_retry && !removed.all.is_empty() {
+            let (batches, retracted) = (Span::through(span.through), &removed.later);
+            self.recount(rows, Terms { at, batches, removed: &removed.all, retracted }, outcome)?;
+        }
+        Ok(())
+    }
+
+    fn take_arrivals(&mut self, rows: &Rows, span: Span, outcome: &mut Outcome) -> Result<()> {
+        let folder = &rows.shard.folder;
+        // A step that fails drops these, since it may have marked some of them.
         let mut foreseen = std::mem::take(&mut self.foreseen);
         let losses = Losses::of(&folder.shard_state.lock());
         folder.series.write().prove_under(losses);
         // A removal takes no row of a later batch.
         let are_unerased = losses.erasing <= span.after;
-        if !removed.is_empty() {
-            self.recount(rows, span.after, removed, outcome)?;
-        }
         let (mut suspects, mut contested) = (Vec::new(), Contested::new(rows, self.most_rows));
         let mut shortcut = None;
         rows.visit(span, None, |mut tile, batches| {
             self.unsaved_rows += tile.take_rows_covered();
             outcome.arrived.extend(batches.iter().map(|(batch, _)| (batch.position(), *batch)));
-            self.sightings.show((rows, span, are_unerased), (tile, batches), &mut suspects)?;
-            if suspects.len() >= self.most_rows {
-                let wholesale =
-                    || Wholesale::of(rows, span).map_or(Shortcut::None, Shortcut::Wholesale);
-                let shortcut = shortcut.get_or_insert_with(wholesale);
-                self.examine(
-                    rows,
-                    std::mem::take(&mut suspects),
-                    span,
-                    (&mut contested, shortcut),
-                )?;
+            let mut is_first = true;
+            while !tile.is_finished() {
+                let found = (&mut suspects, std::mem::take(&mut is_first));
+                self.sightings.show((rows, span, are_unerased), (&mut tile, batches), found)?;
+                if suspects.len() >= self.most_rows {
+                    let wholesale =
+                        || Wholesale::of(rows, span).map_or(Shortcut::None, Shortcut::Wholesale);
+                    let rest = (&mut contested, shortcut.get_or_insert_with(wholesale));
+                    self.examine(rows, std::mem::take(&mut suspects), span, rest)?;
+                }
             }
             Ok(())
         })?;
@@ -114,7 +126,7 @@ impl Stepper {
                 self.unsaved_searches += corrections.len();
                 let keeps_values = corrections.len() <= MOST_KEPT_ROWS;
                 corrections.decide(&Search { keeps_values, ..self.search(rows) }, outcome)?;
-                self.record(rows, outcome)?;
+                outcome.enter()?;
             }
             Shortcut::Wholesale(wholesale) => {
                 let rest = (&mut contested, self.most_rows);
@@ -141,7 +153,7 @@ impl Stepper {
         loop {
             for keys in contested.take_listed().chunks(self.most_rows) {
                 match self.gather(rows, keys, span)? {
-                    Some(arrivals) => self.decide(rows, arrivals, keys.len(), outcome)?,
+                    Some(arrivals) => self.decide(arrivals, keys.len(), outcome)?,
                     None => contested.extend(keys.iter().copied()),
                 }
             }
@@ -169,8 +181,9 @@ impl Stepper {
         let unindexed = self.sightings.unindexed(span.through);
         let (mut rivals, mut may_be_unindexed) = (Vec::new(), false);
         if !unindexed.is_empty() {
-            let unrivalled =
-                suspects.iter().filter(|it| self.sightings.rivals(it).next().is_none());
+            // A key with several suspects is contested in any case.
+            let lone = suspects.chunk_by(|a, b| a.key == b.key).filter(|same| same.len() == 1);
+            let unrivalled = lone.flatten().filter(|it| self.sightings.rivals(it).next().is_none());
             let keys = Vec::from_iter(unrivalled.map(|suspect| suspect.key));
             may_be_unindexed = self.search(rows).may_have(&keys, unindexed)?;
         }
@@ -203,12 +216,12 @@ impl Stepper {
         keys: &[(Key, Order)],
         span: Span,
     ) -> Result<Option<Arrivals<'static>>> {
-        let (mut arrivals, most_arrivals) = (Arrivals::after(span.after), 4 * self.most_rows);
+        let (mut arrivals, most_arrivals) =
+            (Arrivals::after(span.after), ROWS_A_KEY * self.most_rows);
         let all = Vec::from_iter(keys.iter().map(|(key, _)| *key));
         let searched = self.search(rows).run(&all, (span, Quest::All), |row| {
             arrivals.offer(row);
-            let fits = arrivals.len() <= most_arrivals;
-            fits.then_some(()).ok_or_else(|| Error::new(Code::TooLarge, "too many rows"))
+            fits(arrivals.len(), most_arrivals)
         });
         if arrivals.len() > most_arrivals {
             return Ok(None);
@@ -234,44 +247,44 @@ impl Stepper {
         Ok(Some(arrivals))
     }
 
-    /// Lets rows count again whose rivals were removed just after a snapshot.
-    fn recount(
-        &mut self,
-        rows: &Rows,
-        through: Snapshot,
-        removed: &Rivals,
-        outcome: &mut Outcome,
-    ) -> Result<()> {
-        let list = &rows.shard.folder.superseded;
-        let begin = || Recount::new(Snapshot(through.0 + 1), removed);
-        let (recount, mut contested) = (begin(), Contested::new(rows, self.most_rows));
+    /// Lets rows count again whose rivals have been removed.
+    fn recount(&mut self, rows: &Rows, terms: Terms, outcome: &mut Outcome) -> Result<()> {
+        self.foreseen = Foreseen::default();
+        let (list, mut contested) =
+            (&rows.shard.folder.superseded, Contested::new(rows, self.most_rows));
         let is_doubtful = |span: Span, page: Page| {
             let times = page.times.map(|times| rows.columns.times_of_rows(times));
-            span.after < through && removed.may_have_outranked(span, times, page.newest)
+            span.after < terms.batches.through
+                && terms.removed.may_have_outranked(span, times, page.newest)
         };
-        let mut after = last_of(Snapshot::EMPTY);
-        while let Some((range, _)) = list.next_page(after, is_doubtful) {
+        let mut next = PageRange::ALL.start;
+        while let Some(range) = list.next_page(next, is_doubtful) {
             for (batch, marks) in list.marks_of_page(range)? {
-                let doubted = marks.marks.iter().filter(|mark| recount.doubts(batch, mark));
+                let doubted = marks.marks.iter().filter(|mark| terms.doubts(batch, mark));
                 contested.extend(doubted.map(|mark| (mark.key, Order::OldestFirst)));
             }
-            after = range.through;
+            next = range.end;
         }
         for some in contested.take_listed().chunks(self.most_rows) {
-            let (mut recount, keys) = (begin(), Vec::from_iter(some.iter().map(|(key, _)| *key)));
-            self.search(rows).run(&keys, (Span::through(through), Quest::All), |row| {
+            let (mut recount, most_rows) = (Recount::new(terms), ROWS_A_KEY * self.most_rows);
+            let keys = Vec::from_iter(some.iter().map(|(key, _)| *key));
+            let searched = self.search(rows).run(&keys, (terms.batches, Quest::All), |row| {
                 recount.offer(row);
-                Ok(())
-            })?;
-            self.decide(rows, recount, some.len(), outcome)?;
+                fits(recount.len(), most_rows)
+            });
+            if recount.len() > most_rows {
+                contested.extend(some.iter().copied());
+                continue;
+            }
+            searched?;
+            self.decide(recount, some.len(), outcome)?;
         }
         let Some(filter) = contested.filter else { return Ok(()) };
-        self.decide_by_sorting(rows, (filter, Span::through(through)), recount, outcome)
+        self.decide_by_sorting(rows, (filter, terms.batches), Recount::new(terms), outcome)
     }
 
     fn decide(
         &mut self,
-        rows: &Rows,
         mut election: impl Election,
         keys: usize,
         outcome: &mut Outcome,
@@ -281,7 +294,7 @@ impl Stepper {
             outcome.add(row, verdict);
             Ok(())
         })?;
-        self.record(rows, outcome)
+        outcome.enter()
     }
 
     /// Decides about keys that were too many to be listed, by their rows in a span.
@@ -298,7 +311,7 @@ impl Stepper {
         })
     }
 
-    /// Records the verdicts that a scan leads to, which must come batch by batch.
+    /// Records the verdicts that a scan leads to, which must come in the order of the list.
     fn record_scanned(
         &mut self,
         rows: &Rows,
@@ -307,30 +320,18 @@ impl Stepper {
     ) -> Result<()> {
         let (sightings, mut last) = (&Sightings::new(&rows.shard.folder), None);
         decide(&Search { rows, sightings, keeps_values: false }, &mut |row, verdict| {
-            // A batch's marks share a page, which is written only once if they come together.
-            if last.replace(row.batch) != Some(row.batch) && outcome.verdicts() >= self.most_rows {
-                self.record(rows, outcome)?;
+            if last.replace((row.batch, row.key)) != Some((row.batch, row.key)) {
+                outcome.enter_if_many()?;
             }
             self.unsaved_searches += 1;
             outcome.add(row, verdict);
             Ok(())
         })?;
-        self.record(rows, outcome)
+        outcome.enter()
     }
+}
 
-    fn record(&mut self, rows: &Rows, outcome: &mut Outcome) -> Result<()> {
-        let list = &rows.shard.folder.superseded;
-        let mut bytes = outcome.enter()?;
-        if self.recent_marks.is_exceeded_by(bytes) {
-            match list.spill() {
-                Ok(left_bytes) => bytes = left_bytes,
-                Err(error) if self.unspilled_marks.is_exceeded_by(bytes) => return Err(error),
-                // Replicas fill their disks together, and readers must not wait for space.
-                Err(_) => {}
-            }
-            self.recent_marks.is_exceeded_by(bytes);
-            self.unspilled_marks.is_exceeded_by(bytes);
-        }
-        Ok(())
-    }
+/// Ends a search that has found too many rows.
+fn fits(rows: usize, most_rows: usize) -> Result<()> {
+    (rows <= most_rows).then_some(()).ok_or_else(|| Error::new(Code::TooLarge, "too many rows"))
 }

@@ -1,4 +1,5 @@
-//! Takes the marks of erased and expired rows out of the superseded list, a page at a time. It blocks.
+//! Takes the marks of erased and expired rows out of the superseded list, a page at a time, and those that ended
+//! before any snapshot that can still be read. It blocks.
 //!
 //! A row counts again if it loses its mark, so a mark goes only on proof: its time lies below the list's watermark,
 //! or a search that could not have missed its row has not found it.
@@ -16,9 +17,9 @@ use super::{
     sightings::Sightings,
 };
 use crate::{
-    batch::{BatchRange, Position, last_of},
+    batch::{BatchRange, Position},
     key::Key,
-    superseded::{Marks, Page, Progress},
+    superseded::{Mark, Marks, Page, PageRange, Place, Progress},
 };
 
 /// One round through the pages.
@@ -27,8 +28,8 @@ pub struct Sweep {
     watermark: RetentionWatermark,
     /// The times of the rows that are being erased.
     removed: Vec<TimeSpan>,
-    /// The pages through this batch are done.
-    after: Position,
+    /// The pages before this place are done.
+    next: Place,
     /// Whether it has left files that only a checkpoint deletes.
     pub has_written: bool,
 }
@@ -50,7 +51,7 @@ impl Sweep {
             erasing,
             watermark,
             removed: removed.collect(),
-            after: last_of(Snapshot::EMPTY),
+            next: PageRange::ALL.start,
             has_written: false,
         }
     }
@@ -68,12 +69,12 @@ impl Sweep {
                     || span.after < self.erasing && self.may_have_removed(rows, times)
             })
         };
-        let Some((range, _)) = list.next_page(self.after, is_due) else {
+        let Some(range) = list.next_page(self.next, is_due) else {
             list.advance(|progress| progress.erased = self.erasing);
             return Ok(false);
         };
         let mut marks = list.marks_of_page(range)?;
-        let missing = self.missing_rows(rows, range, &marks)?;
+        let missing = self.missing_rows(rows, range.batches(), &marks)?;
         // The search has passed over what has expired since. Such a key may be erased and must not stay on the
         // disk, but it may also be a row of an older read, so the list stops serving those.
         let newest = folder.shard_state.lock().watermark();
@@ -93,10 +94,11 @@ impl Sweep {
             let stays = |key: Key| {
                 !is_below(self.watermark, key.time) && missing.binary_search(&key).is_err()
             };
-            if !marks.keys().all(stays) {
+            let matters = |mark: &Mark| self.erasing.max(mark.from) < mark.until;
+            if !marks.keys().all(stays) || !marks.marks.iter().all(matters) {
                 is_changed = true;
                 let marks = Arc::make_mut(marks);
-                marks.marks.retain(|mark| stays(mark.key));
+                marks.marks.retain(|mark| stays(mark.key) && matters(mark));
                 marks.repeats.retain(|repeat| stays(repeat.key));
             }
             marks.len() > 0
@@ -105,7 +107,7 @@ impl Sweep {
             list.replace_page(range, marks)?;
             self.has_written = true;
         }
-        self.after = range.through;
+        self.next = range.end;
         Ok(true)
     }
 

@@ -38,7 +38,7 @@ pub use self::{
     erasure::{ErasureState, Step},
     losses::is_given_up,
     quarantine::Readmission,
-    removals::Rivals,
+    removals::{Rivals, StepRemovals},
 };
 use crate::{
     batch::{Batch, CopyName, Listed, Listing, Position, Wanted, positions},

@@ -38,8 +38,21 @@ pub struct KnownRemovals {
 #[derive(Clone)]
 struct Retraction {
     snapshot: Snapshot,
-    saved_at: Snapshot,
+    batch: Position,
+    rows: u32,
     zone_map: ZoneMap,
+}
+
+/// The removals that one step of a resolver takes in.
+pub struct StepRemovals {
+    /// The step reads the rows that are left at this snapshot.
+    pub as_of: Snapshot,
+    /// Its removals through that one, which count as made at its first snapshot.
+    pub first: Rivals,
+    /// When each batch is retracted that it still reads.
+    pub later: BTreeMap<Position, Snapshot>,
+    pub all: Rivals,
+    pub retracted_rows: u64,
 }
 
 /// The removals of some span, as they bear on the rows that the removed ones had superseded.
@@ -119,8 +132,9 @@ impl KnownRemovals {
         }
         for tombstone in tombstones.into_iter().filter(|it| new.contains(it.snapshot)) {
             self.retracted.insert(tombstone.position(), tombstone.snapshot);
-            let Tombstone { snapshot, saved_at, .. } = tombstone;
-            self.tombstones.push(Retraction { snapshot, saved_at, zone_map: tombstone.zone_map() });
+            let (batch, zone_map) = (tombstone.position(), tombstone.zone_map());
+            let Tombstone { snapshot, rows, .. } = tombstone;
+            self.tombstones.push(Retraction { snapshot, batch, rows, zone_map });
         }
         self.tombstones_through = span.through;
     }
@@ -185,7 +199,7 @@ impl ShardState {
     /// Whether a snapshot is known to have retracted batches of another, and none has expired or been given up.
     pub fn counts_retracted(&self, saved: Snapshot, removed: Snapshot) -> bool {
         let together = self.removals.tombstones_in(Span::only(removed));
-        let mut own = together.iter().filter(|it| it.saved_at == saved).peekable();
+        let mut own = together.iter().filter(|it| it.batch.0 == saved).peekable();
         own.peek().is_some()
             && own.all(|it| !self.watermarks().of(saved).is_above(it.zone_map.times))
             && !self.losses().iter().any(|loss| loss.touches(Span::only(saved)))
@@ -216,26 +230,40 @@ impl ShardState {
     }
 
     /// The first part of a span that a resolver takes in one step. It lies in one segment or in the log,
-    /// and has no removal after its first snapshot, other than those that are being erased.
+    /// and has no deletion after its first snapshot, other than those that are being erased.
     pub fn next_step(&self, unresolved: Span) -> Span {
         let Self { removals, .. } = self;
         let first = Snapshot(unresolved.after.0 + 1);
         let later = Span { after: first.max(removals.erasing()), ..unresolved };
-        let retracted = removals.tombstones_in(later).first().map(|it| it.snapshot);
-        let deleted = removals.state.deletions_in(later).next().map(|it| it.snapshot);
-        let removal = retracted.into_iter().chain(deleted).map(Snapshot::previous);
+        let deleted = removals.state.deletions_in(later).next().map(|it| it.snapshot.previous());
         let segment = self.segments(unresolved).next().map(|segment| segment.span().through);
         Span {
-            through: removal.chain(segment).fold(unresolved.through, Snapshot::min),
+            through: deleted.into_iter().chain(segment).fold(unresolved.through, Snapshot::min),
             ..unresolved
         }
     }
 
-    pub fn rivals_removed_in(&self, span: Span) -> Rivals {
+    /// The removals of a span that [`Self::next_step`] has given.
+    pub fn removals_of_step(&self, step: Span) -> StepRemovals {
+        let Self { removals, .. } = self;
+        let deleted = removals.state.deletions_in(step).last().map(|it| it.snapshot);
+        let applied = deleted.unwrap_or(step.after).max(removals.erasing());
+        let later = removals.tombstones_in(Span { after: applied, ..step });
+        let as_of = later.first().map_or(step.through, |it| it.snapshot.previous()).max(applied);
+        StepRemovals {
+            as_of,
+            first: self.rivals_removed_in(Span { through: as_of.min(step.through), ..step }),
+            later: later.iter().map(|it| (it.batch, it.snapshot)).collect(),
+            all: self.rivals_removed_in(step),
+            retracted_rows: removals.tombstones_in(step).iter().map(|it| u64::from(it.rows)).sum(),
+        }
+    }
+
+    fn rivals_removed_in(&self, span: Span) -> Rivals {
         let mut retracted = BTreeMap::<_, TimeSpan>::new();
-        for Retraction { saved_at, zone_map, .. } in self.removals.tombstones_in(span) {
+        for Retraction { batch, zone_map, .. } in self.removals.tombstones_in(span) {
             let times = zone_map.times.unwrap_or(TimeSpan::ALL);
-            retracted.entry(*saved_at).and_modify(|all| *all = all.hull(times)).or_insert(times);
+            retracted.entry(batch.0).and_modify(|all| *all = all.hull(times)).or_insert(times);
         }
         let deletions = self.removals.state.deletions_in(span);
         let deleted = deletions.map(|it| Span { after: it.through, through: it.snapshot });

@@ -14,10 +14,11 @@ use tallyfold_model::{KeySet, Snapshot, Span, TimeSpan, ZoneMap};
 use crate::{
     allowance::Allowance,
     batch::{Position, positions},
+    context::StoreContext,
     key::Key,
 };
 
-/// About so many changes are remembered. A reader that is further behind looks at all marks.
+/// At most about so many changes are remembered. A reader that is further behind looks at all marks.
 const MOST_CHANGES: usize = 32_768;
 /// Changes are reported in at most so many zone maps.
 const MOST_ZONE_MAPS: usize = 16;
@@ -78,12 +79,14 @@ pub struct Changes {
     /// The values that changes point to, oldest first, each with the snapshot of the last such change.
     kept: VecDeque<(Snapshot, Arc<RecordBatch>)>,
     kept_bytes: usize,
+    /// What those may take, and what the changes themselves may.
     allowance: Allowance,
+    count_allowance: Allowance,
 }
 
 impl Changes {
     /// For a list whose last change was at this snapshot.
-    pub fn after(forgotten: Snapshot, allowance: Allowance) -> Self {
+    pub fn after(forgotten: Snapshot, context: &StoreContext) -> Self {
         let (by_snapshot, kept) = Default::default();
         Self {
             by_snapshot,
@@ -92,7 +95,8 @@ impl Changes {
             last_revival: forgotten,
             kept,
             kept_bytes: 0,
-            allowance,
+            allowance: context.kept_rows.clone(),
+            count_allowance: context.changes.clone(),
         }
     }
 
@@ -102,6 +106,13 @@ impl Changes {
         self.kept_bytes += values.as_ref().map_or(0, |it| it.get_array_memory_size());
         self.kept.extend(values.map(|values| (last, values)));
         changes.into_iter().for_each(|change| self.add_one(change));
+        while (self.count_allowance.is_exceeded_by(self.count * size_of::<Change>())
+            || self.count > MOST_CHANGES)
+            && let Some((oldest, changes)) = self.by_snapshot.pop_first()
+        {
+            self.forgotten = oldest;
+            self.count -= changes.len();
+        }
         while let is_exceeded = self.allowance.is_exceeded_by(self.kept_bytes)
             && let Some((_, oldest)) =
                 self.kept.pop_front_if(|it| is_exceeded || it.0 <= self.forgotten)
@@ -121,12 +132,6 @@ impl Changes {
         if !others.last_mut().is_some_and(|last| last.absorb(&change)) {
             others.push(change);
             self.count += 1;
-        }
-        while self.count > MOST_CHANGES
-            && let Some((oldest, changes)) = self.by_snapshot.pop_first()
-        {
-            self.forgotten = oldest;
-            self.count -= changes.len();
         }
     }
 

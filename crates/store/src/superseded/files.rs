@@ -15,21 +15,16 @@ use tallyfold_model::{Error, Result, Shard, Snapshot};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BatchMarks, Edition, Lag, Marks, Page, Progress, State, Superseded,
+    Edition, Lag, Marks, Page, PageRange, Place, Progress, State, Superseded,
     marks::{self, bytes_of},
+    pages::{PAGES_A_PIECE, cut},
 };
-use crate::{
-    batch::{BatchRange, Position, last_of},
-    blobs::Blobs,
-    bloom::BloomFilter,
-    cache::Subject,
-    key::Key,
-};
+use crate::{blobs::Blobs, cache::Subject};
 
 /// The list's folder within its shard's.
 pub const FOLDER: &str = "superseded";
 /// A list in any other format is worked out again, and is not taken from a peer. One in an earlier format may lack marks.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 /// A page takes about this part of the budget.
 const PAGES_IN_BUDGET: usize = 128;
 /// The recent marks of all shards may take eight pages. One that has so many [spills ahead](Superseded::spill_ahead).
@@ -40,32 +35,12 @@ struct Manifest {
     shard: Shard,
     progress: Progress,
     last_change: Snapshot,
-    pages: BTreeMap<Position, Page>,
+    pages: BTreeMap<Place, Page>,
 }
 
 fn name_of(hash: u64) -> String {
     format!("{hash:016x}")
 }
-
-/// Where the first page of some marks ends, unless it has them all. The marks of one batch stay together.
-/// If they are more than a page, no others join them.
-fn end_of_first_page(marks: &Marks, page_bytes: usize) -> Option<Position> {
-    let mut bytes = 0;
-    for (&first, batch) in marks {
-        let own_bytes = batch.bytes();
-        if bytes > 0 && (bytes >= page_bytes || own_bytes > page_bytes) {
-            let (&last, _) = marks.range(..first).next_back()?;
-            return Some(last.max(last_of(first.0.previous())));
-        }
-        bytes += own_bytes;
-    }
-    None
-}
-
-/// What a reader of many keys has loaded, by page and batch. A page that outgrows the cache would otherwise be
-/// decoded for each key.
-#[derive(Default)]
-pub struct HeldMarks(BTreeMap<(u64, Position), Option<Arc<BatchMarks>>>);
 
 /// A manifest that has been read.
 pub struct Checkpoint {
@@ -119,7 +94,7 @@ impl Superseded {
 
     /// Makes it an empty list. The files stay until the next checkpoint.
     pub fn begin_again(&self, progress: Progress) {
-        let pages = [(last_of(Snapshot::EMPTY), Page::default())].into();
+        let pages = [(PageRange::ALL.start, Page::default())].into();
         let empty = State::new(&self.context, Snapshot::EMPTY);
         self.replace(State { progress: Some(progress), pages, ..empty });
     }
@@ -173,73 +148,28 @@ impl Superseded {
         self.context.pages.get_or_make((self.shard, Subject::Page(hash)), || {
             let missing = || Error::corrupt(format!("page {} is damaged or gone", name_of(hash)));
             let marks = marks::read(&mut Reader::new(&self.read_page(hash)?.ok_or_else(missing)?))?;
-            if end_of_first_page(&marks, 2 * self.page_bytes()).is_some() {
+            let (bytes, page_bytes) = (bytes_of(&marks), 4 * self.page_bytes());
+            let is_oversized = match marks.first_key_value().filter(|_| marks.len() == 1) {
+                Some((_, only)) => !only.cuts(PAGES_A_PIECE * page_bytes).is_empty(),
+                None => bytes > page_bytes,
+            };
+            if is_oversized {
                 *self.oversized.lock() = Some(hash);
                 self.wanted.notify_one();
             }
-            let bytes = bytes_of(&marks);
             Ok((marks, bytes))
         })
     }
 
-    /// What a page has of one batch. The marks of a large one may outgrow the cache, so their page is not
-    /// decoded for the batches that have none.
-    pub(super) fn load_batch(&self, hash: u64, batch: Position) -> Result<Option<Arc<BatchMarks>>> {
-        let mut loaded = None;
-        let marked =
-            self.context.cache.get_or_make((self.shard, Subject::MarkedBatches(hash)), || {
-                let batches = Vec::from_iter(loaded.insert(self.load_page(hash)?).keys().copied());
-                let bytes = size_of_val(&batches[..]);
-                Ok((batches, bytes))
-            })?;
-        if marked.binary_search(&batch).is_err() {
-            return Ok(None);
-        }
-        Ok(loaded.map_or_else(|| self.load_page(hash), Ok)?.get(&batch).cloned())
-    }
-
-    /// The same, unless the page is seen to say nothing of one key of that batch. Few rows that are corrected
-    /// have been corrected before, and a filter of a page's keys takes a twelfth of its memory.
-    pub(super) fn load_for_key(
-        &self,
-        hash: u64,
-        batch: Position,
-        key: Key,
-        HeldMarks(held): &mut HeldMarks,
-    ) -> Result<Option<Arc<BatchMarks>>> {
-        if let Some(marks) = held.get(&(hash, batch)) {
-            return Ok(marks.clone());
-        }
-        let mut loaded = None;
-        let marked =
-            self.context.cache.get_or_make((self.shard, Subject::MarkedKeys(hash)), || {
-                let batches = loaded.insert(self.load_page(hash)?).iter();
-                let rows = batches
-                    .flat_map(|(batch, marks)| marks.keys().map(|key| key.hash_with(batch.0.0)));
-                let filter = BloomFilter::of(rows.collect());
-                let bytes = filter.heap_bytes();
-                Ok((filter, bytes))
-            })?;
-        if loaded.is_none() && !marked.may_have(key.hash_with(batch.0.0)) {
-            return Ok(None);
-        }
-        let marks = loaded.map_or_else(|| self.load_page(hash), Ok)?.get(&batch).cloned();
-        held.insert((hash, batch), marks.clone());
-        Ok(marks)
-    }
-
-    /// Moves half of the recent marks into their pages, those with the most first, and gives the size
-    /// of the rest.
-    pub fn spill(&self) -> Result<usize> {
+    /// Moves half of the recent marks into their pages, those with the most first.
+    pub(super) fn spill(&self) -> Result<()> {
         let (mut pages, all_bytes) = (self.recent_bytes_by_page(), self.state.lock().recent_bytes);
-        let mut left_bytes = all_bytes;
-        while left_bytes > all_bytes / 2
-            && let Some((bytes, range)) = pages.pop()
+        while self.state.lock().recent_bytes > all_bytes / 2
+            && let Some((_, range)) = pages.pop()
         {
             self.rewrite_page(range)?;
-            left_bytes -= bytes;
         }
-        Ok(left_bytes)
+        Ok(())
     }
 
     /// Whether a step would soon have to [spill](Self::spill), while readers wait for it.
@@ -252,20 +182,20 @@ impl Superseded {
         self.recent_bytes_by_page().pop().map_or(Ok(()), |(_, range)| self.rewrite_page(range))
     }
 
-    /// The size of each page's recent marks with its range, the largest last.
-    fn recent_bytes_by_page(&self) -> Vec<(usize, BatchRange)> {
+    /// The pages that have recent marks, each with the size of those, the largest last.
+    fn recent_bytes_by_page(&self) -> Vec<(usize, PageRange)> {
         let state = self.state.lock();
-        let bytes = |range| state.recent.range(range).map(|it| it.1.bytes()).sum::<usize>();
-        let pages = state.pages_after(last_of(Snapshot::EMPTY));
-        let mut pages = Vec::from_iter(pages.map(|(range, _)| (bytes(range), range)));
+        let bytes = |range: PageRange| range.among(&state.recent).map(|it| it.1.bytes()).sum();
+        let pages = state.pages_from(PageRange::ALL.start).map(|(range, _)| (bytes(range), range));
+        let mut pages = Vec::from_iter(pages.filter(|(bytes, _)| *bytes > 0));
         pages.sort_unstable();
         pages
     }
 
     /// Writes the page with this hash anew as pages of the usual size, if the list still has it.
     pub fn split_page(&self, hash: u64) -> Result<()> {
-        let page = self.next_page(last_of(Snapshot::EMPTY), |_, page| page.hash == Some(hash));
-        page.map_or(Ok(()), |(range, _)| self.rewrite_page(range))
+        let page = self.next_page(PageRange::ALL.start, |_, page| page.hash == Some(hash));
+        page.map_or(Ok(()), |range| self.rewrite_page(range))
     }
 
     fn page_bytes(&self) -> usize {
@@ -273,45 +203,45 @@ impl Superseded {
     }
 
     /// Writes the page with this range anew, with its recent marks.
-    fn rewrite_page(&self, range: BatchRange) -> Result<()> {
+    fn rewrite_page(&self, range: PageRange) -> Result<()> {
         self.put_page(range, self.marks_of_page(range)?, None)
     }
 
     /// Writes pages with these marks in the place of the page with this range, and of its recent marks.
-    pub fn replace_page(&self, range: BatchRange, marks: Marks) -> Result<()> {
+    pub fn replace_page(&self, range: PageRange, marks: Marks) -> Result<()> {
         self.put_page(range, marks, Some(Edition::default()))
     }
 
-    fn put_page(
-        &self,
-        range: BatchRange,
-        mut marks: Marks,
-        edition: Option<Edition>,
-    ) -> Result<()> {
-        let all_bytes = bytes_of(&marks);
-        let even_bytes = all_bytes.div_ceil(all_bytes.div_ceil(self.page_bytes()).max(1));
+    fn put_page(&self, range: PageRange, marks: Marks, edition: Option<Edition>) -> Result<()> {
         let mut pages = Vec::new();
-        let mut after = range.after;
-        while !marks.is_empty() {
-            let end = end_of_first_page(&marks, even_bytes);
-            let through = end.unwrap_or(range.through);
-            let own = marks.extract_if(..=through, |_, _| true).collect();
-            pages.push((std::mem::replace(&mut after, through), self.write_page(&own)?));
+        for (start, own) in cut(range.start, marks, self.page_bytes()) {
+            let page = (!own.is_empty()).then(|| self.write_page(&own)).transpose()?;
+            pages.push((start, page.unwrap_or_default()));
         }
         let state = &mut *self.state.lock();
         edition.into_iter().for_each(|edition| state.edition = edition);
-        for (batch, marks) in state.recent.extract_if(range, |_, _| true) {
+        for (batch, mut marks) in
+            Vec::from_iter(state.recent.extract_if(range.batches(), |_, _| true))
+        {
             state.recent_bytes -= marks.bytes();
-            state.newest_recent.remove(&batch);
+            let keys = range.keys_of(batch);
+            // Other pieces of the batch may have recent marks too.
+            if marks.within(keys).is_some_and(|own| own.len() == marks.len()) {
+                state.newest_recent.remove(&batch);
+            } else {
+                Arc::make_mut(&mut marks).remove(keys);
+                state.recent_bytes += marks.bytes();
+                state.recent.insert(batch, marks);
+            }
         }
-        state.pages.insert(range.after, Page::default());
+        state.is_beyond_allowances();
         state.pages.extend(pages);
         // Expiry empties the oldest pages one after another, and they become one.
         let is_empty = |page: &Page| page.times.is_none();
-        if is_empty(&state.pages[&range.after])
-            && state.pages.range(..range.after).next_back().is_some_and(|it| is_empty(it.1))
+        if is_empty(&state.pages[&range.start])
+            && state.pages.range(..range.start).next_back().is_some_and(|it| is_empty(it.1))
         {
-            state.pages.remove(&range.after);
+            state.pages.remove(&range.start);
         }
         Ok(())
     }

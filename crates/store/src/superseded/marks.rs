@@ -1,6 +1,6 @@
 //! The entries of the superseded list, and how they are written.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Attempt, Result, Snapshot, TimeSpan, WriterId};
@@ -76,6 +76,46 @@ impl BatchMarks {
         BATCH_BYTES + self.len() * size_of::<Mark>()
     }
 
+    /// What it says of the keys from the first, and before the second if there is one, unless that is nothing.
+    pub fn within(self: &Arc<Self>, keys: (Key, Option<Key>)) -> Option<Arc<Self>> {
+        let marks = &self.marks[places_of(&self.marks, keys, |it| it.key)];
+        let repeats = &self.repeats[places_of(&self.repeats, keys, |it| it.key)];
+        match marks.len() + repeats.len() {
+            0 => None,
+            count if count == self.len() => Some(self.clone()),
+            _ => Some(Arc::new(Self { marks: marks.to_vec(), repeats: repeats.to_vec() })),
+        }
+    }
+
+    /// Forgets those keys.
+    pub fn remove(&mut self, keys: (Key, Option<Key>)) {
+        self.marks.drain(places_of(&self.marks, keys, |it| it.key));
+        self.repeats.drain(places_of(&self.repeats, keys, |it| it.key));
+        self.marks.shrink_to_fit();
+        self.repeats.shrink_to_fit();
+    }
+
+    /// Adds what others say of some sorted keys, which come after its own.
+    pub fn append_among(&mut self, others: &Self, keys: &[Key]) {
+        for &key in keys {
+            self.marks.extend(others.of_key(key));
+            self.repeats.extend(others.winner_of(key).map(|winner| Repeat { key, winner }));
+        }
+    }
+
+    /// The keys before which it is cut into equal pieces of at most about this size.
+    pub fn cuts(&self, most_bytes: usize) -> Vec<Key> {
+        let pieces = self.bytes().div_ceil(most_bytes);
+        if pieces <= 1 {
+            return Vec::new();
+        }
+        let mut keys = Vec::from_iter(self.keys());
+        keys.sort();
+        let mut cuts = Vec::from_iter(keys.iter().step_by(keys.len().div_ceil(pieces)).copied());
+        cuts.dedup();
+        cuts.split_off(1)
+    }
+
     pub fn of_key(&self, key: Key) -> impl Iterator<Item = &Mark> {
         let later = &self.marks[self.marks.partition_point(|mark| mark.key < key)..];
         later.iter().take_while(move |mark| mark.key == key)
@@ -114,6 +154,12 @@ impl BatchMarks {
     pub fn newest(&self) -> Snapshot {
         self.marks.iter().map(Mark::newest).max().unwrap_or_default()
     }
+}
+
+/// Where those of some sorted items lie whose keys are from the first, and before the second if there is one.
+fn places_of<T>(all: &[T], keys: (Key, Option<Key>), key: impl Fn(&T) -> Key) -> Range<usize> {
+    let place = |bound| all.partition_point(|it| key(it) < bound);
+    place(keys.0)..keys.1.map_or(all.len(), place)
 }
 
 /// Adds sorted items to others, from the back, so that a few new ones cost a search each and one move of the rest.

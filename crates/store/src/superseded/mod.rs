@@ -13,37 +13,43 @@
 //! ```
 //!
 //! Corrections strike anywhere in history, so new marks gather in memory, and only the pages with the most
-//! of them are written anew. All of it can be worked out again from rows, and is if any file is damaged.
+//! of them are written anew. No [page](pages) is large, however many marks a batch has. All of it can be worked out again from rows, and is if any file is damaged.
 
 mod changes;
 mod files;
 mod lag;
 mod marks;
+mod pages;
+mod reads;
 
 use std::{
     collections::BTreeMap,
+    mem::replace,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64},
     },
 };
 
 use arrow::array::RecordBatch;
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use tallyfold_host::{is_out_of_descriptors, lock::Mutex};
-use tallyfold_model::{Error, Generation, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
+use tallyfold_host::lock::Mutex;
+use tallyfold_model::{Generation, Result, Shard, Snapshot, Span, ZoneMap};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use self::{changes::Changes, lag::Lag};
+use self::{changes::Changes, lag::Lag, pages::start_of};
 pub use self::{
     changes::{Change, Changed, Sign},
-    files::{Checkpoint, FOLDER, HeldMarks},
+    files::{Checkpoint, FOLDER},
     marks::{BatchMarks, Mark, Marks, Repeat},
+    pages::{Page, PageRange, Place},
+    reads::HeldMarks,
 };
 use crate::{
-    batch::{BatchRange, Position, last_of, positions},
+    allowance::Allowance,
+    batch::{Position, positions},
     blobs::Blobs,
     context::StoreContext,
     effort::Effort,
@@ -80,34 +86,15 @@ impl Progress {
     }
 }
 
-/// The marks of some batches in a row.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Page {
-    /// The hash of its file, if it has one.
-    hash: Option<u64>,
-    /// The times of its keys, the recent ones included. It is `None` if there are none.
-    pub times: Option<TimeSpan>,
-    /// The last snapshot that any of its marks speaks of.
-    pub newest: Snapshot,
-    /// No mark in its file speaks of a later one.
-    #[serde(skip)]
-    newest_in_file: Snapshot,
-}
-
-impl Page {
-    fn include(&mut self, marks: &BatchMarks) {
-        self.times = self.times.into_iter().chain(marks.times()).reduce(TimeSpan::hull);
-        self.newest = self.newest.max(marks.newest());
-    }
-}
-
 struct State {
     /// It is `None` until the files have been read, and once one is found damaged.
     progress: Option<Progress>,
-    /// By the position after which each begins. The first begins after the empty snapshot.
-    pages: BTreeMap<Position, Page>,
+    /// By the place at which each starts.
+    pages: BTreeMap<Place, Page>,
     recent: Marks,
     recent_bytes: usize,
+    /// What they may take as a rule, and while the disk takes none.
+    allowances: [Allowance; 2],
     /// The last snapshot that each batch's recent marks speak of, which every scan asks for.
     newest_recent: HashMap<Position, Snapshot>,
     changes: Changes,
@@ -127,30 +114,39 @@ impl PartialEq for Edition {
 impl State {
     /// One without pages, whose last change was at this snapshot.
     fn new(context: &StoreContext, last_change: Snapshot) -> Self {
-        let changes = Changes::after(last_change, context.kept_rows.clone());
+        let changes = Changes::after(last_change, context);
         Self {
             progress: None,
             pages: BTreeMap::new(),
             recent: Marks::new(),
             recent_bytes: 0,
+            allowances: [context.recent_marks.clone(), context.unspilled.clone()],
             newest_recent: HashMap::new(),
             changes,
             edition: Edition::default(),
         }
     }
 
-    /// The pages with batches after a position, each with its range.
-    fn pages_after(&self, after: Position) -> impl Iterator<Item = (BatchRange, Page)> {
-        let first = self.pages.range(..=after).next_back().map_or(after, |it| *it.0);
-        let ends = self.pages.range(first..).skip(1).map(|it| *it.0);
-        let pages = self.pages.range(first..).zip(ends.chain([last_of(Snapshot(u64::MAX))]));
-        let pages = pages.map(|((&after, &page), through)| (BatchRange { after, through }, page));
-        pages.filter(move |(range, _)| after < range.through)
+    /// The page that has a place and all later ones, each with its range.
+    fn pages_from(&self, place: Place) -> impl Iterator<Item = (PageRange, Page)> {
+        let first = self.pages.range(..=place).next_back().map_or(place, |it| *it.0);
+        let pages = self.pages.range(first..);
+        let ends = pages.clone().skip(1).map(|it| *it.0).chain([PageRange::ALL.end]);
+        let pages = pages.zip(ends).map(|((&start, &page), end)| (PageRange { start, end }, page));
+        pages.filter(move |(range, _)| place < range.end)
     }
 
-    fn page_of(&mut self, batch: Position) -> &mut Page {
-        let page = self.pages.range_mut(..batch).next_back();
-        page.expect("the first page begins before any batch").1
+    /// The pages that may have marks of a batch. Nearly always it is one.
+    fn pages_of(&self, batch: Position) -> impl Iterator<Item = &Page> {
+        let mut is_done = false;
+        let pages = self.pages.range(..=(batch, Key::MAX)).rev();
+        let own = pages.take_while(move |it| !replace(&mut is_done, *it.0 <= (batch, Key::MIN)));
+        own.map(|it| it.1)
+    }
+
+    /// Whether the recent marks take more than each of the allowances.
+    fn is_beyond_allowances(&mut self) -> [bool; 2] {
+        self.allowances.each_mut().map(|it| it.is_exceeded_by(self.recent_bytes))
     }
 }
 
@@ -173,7 +169,7 @@ pub struct Superseded {
     state: Mutex<State>,
     /// How far the list on the disk is [erased](Progress::erased).
     erased_on_disk: Mutex<Snapshot>,
-    /// The hash of a page that a read has found far too large, as pages from before version 11 may be.
+    /// The hash of a page that a read has found far too large, as those of a node with more memory are.
     pub oversized: Mutex<Option<u64>>,
     /// Tells the resolver that somebody waits for it.
     pub wanted: Notify,
@@ -263,14 +259,15 @@ impl Superseded {
         needs: Needs,
         batches: impl Iterator<Item = Position>,
     ) -> Option<HashSet<Position>> {
-        let state = &mut *self.state.lock();
+        let state = self.state.lock();
         state.progress.filter(|it| it.serves(needs) && *edition == state.edition)?;
         let is_changed = |batch: &Position| {
-            let page = *state.page_of(*batch);
-            needs.first < needs.last
-                && needs.first < page.newest
-                && (needs.first < page.newest_in_file
-                    || state.newest_recent.get(batch).is_some_and(|&it| needs.first < it))
+            let has_changed = |page: &Page| {
+                needs.first < page.newest
+                    && (needs.first < page.newest_in_file
+                        || state.newest_recent.get(batch).is_some_and(|&it| needs.first < it))
+            };
+            needs.first < needs.last && state.pages_of(*batch).any(has_changed)
         };
         Some(batches.filter(is_changed).collect())
     }
@@ -279,9 +276,9 @@ impl Superseded {
     /// no mark of that batch has ended since.
     pub fn marks_added(&self, batch: Position, needs: Needs) -> Option<BatchMarks> {
         let recent = {
-            let state = &mut *self.state.lock();
+            let state = self.state.lock();
             state.progress.filter(|it| it.serves(needs))?;
-            (state.page_of(batch).newest_in_file <= needs.first).then_some(())?;
+            state.pages_of(batch).all(|page| page.newest_in_file <= needs.first).then_some(())?;
             state.recent.get(&batch)?.clone()
         };
         recent.added_after(needs.first)
@@ -294,15 +291,15 @@ impl Superseded {
         Some((progress, state.changes.zone_maps(span)))
     }
 
-    /// The first page with batches after a position that has marks, and passes a test.
+    /// The first page from a place on that has marks, and passes a test.
     pub fn next_page(
         &self,
-        after: Position,
+        place: Place,
         is_wanted: impl Fn(Span, Page) -> bool,
-    ) -> Option<(BatchRange, Page)> {
+    ) -> Option<PageRange> {
         let state = self.state.lock();
-        let mut pages = state.pages_after(after);
-        pages.find(|&(range, page)| page.times.is_some() && is_wanted(range.span(), page))
+        let mut pages = state.pages_from(place);
+        pages.find(|&(range, page)| page.times.is_some() && is_wanted(range.span(), page)).unzip().0
     }
 
     /// Whether it serves a read, and is seen to have no mark for the batches of a span.
@@ -311,115 +308,45 @@ impl Superseded {
         state.progress.is_some_and(|progress| progress.serves(needs))
             && state.recent.range(positions(span)).next().is_none()
             && state
-                .pages_after(last_of(span.after))
-                .take_while(|(range, _)| range.after < last_of(span.through))
+                .pages_from(start_of(Snapshot(span.after.0.saturating_add(1))))
+                .take_while(|(range, _)| range.start.0.0 <= span.through)
                 .all(|(_, page)| page.hash.is_none())
     }
 
-    /// The marks of a batch, for a read or for the resolver. It blocks.
-    pub fn marks_of(
-        &self,
-        batch: Position,
-        needs: Option<Needs>,
-    ) -> Result<Option<Arc<BatchMarks>>> {
-        let load = |page| self.load_batch(page, batch);
-        let (stored, recent) =
-            self.read(batch, needs, load, |recent| recent.get(&batch).cloned())?;
-        Ok(match (stored.flatten(), recent) {
-            (Some(mut marks), Some(recent)) => {
-                Arc::make_mut(&mut marks).update(&recent);
-                Some(marks)
-            }
-            (stored, recent) => stored.or(recent),
-        })
-    }
-
-    /// The marks of one key of a batch, and whether the batch repeats that key. It blocks.
-    pub fn marks_of_key(
-        &self,
-        batch: Position,
-        key: Key,
-        needs: Option<Needs>,
-        held: &mut HeldMarks,
-    ) -> Result<(Vec<Mark>, bool)> {
-        let pick = |all: &BatchMarks| BatchMarks {
-            marks: all.of_key(key).copied().collect(),
-            repeats: Vec::from_iter(all.winner_of(key).map(|winner| Repeat { key, winner })),
-        };
-        let load = |page| self.load_for_key(page, batch, key, held);
-        let (stored, recent) =
-            self.read(batch, needs, load, |all| all.get(&batch).map(|it| pick(it)))?;
-        let mut own = stored.flatten().map(|it| pick(&it)).unwrap_or_default();
-        recent.inspect(|recent| own.update(recent));
-        Ok((own.marks, !own.repeats.is_empty()))
-    }
-
-    /// All the marks of the page with this range. It blocks, and is for the resolver.
-    pub fn marks_of_page(&self, range: BatchRange) -> Result<Marks> {
-        let own = |all: &Marks| Vec::from_iter(all.range(range).map(|(a, b)| (*a, b.clone())));
-        let (stored, recent) = self.read(range.through, None, |page| self.load_page(page), own)?;
-        let mut marks = stored.map(Arc::unwrap_or_clone).unwrap_or_default();
-        for (batch, recent) in recent {
-            marks::update(&mut marks, batch, recent);
-        }
-        Ok(marks)
-    }
-
-    /// What is loaded from a batch's page, and some of the recent marks as they were at the same moment.
-    fn read<Stored, T>(
-        &self,
-        batch: Position,
-        needs: Option<Needs>,
-        mut load: impl FnMut(u64) -> Result<Stored>,
-        pick: impl Fn(&Marks) -> T,
-    ) -> Result<(Option<Stored>, T)> {
-        let unusable =
-            || Error::unavailable(format!("{} is working out which rows count", self.shard));
-        loop {
-            let checkpoints = self.checkpoints.load(SeqCst);
-            let mut state = self.state.lock();
-            state
-                .progress
-                .filter(|it| needs.is_none_or(|needs| it.serves(needs)))
-                .ok_or_else(unusable)?;
-            let (hash, recent) = (state.page_of(batch).hash, pick(&state.recent));
-            let Some(hash) = hash else { return Ok((None, recent)) };
-            drop(state);
-            match load(hash) {
-                Ok(stored) => return Ok((Some(stored), recent)),
-                Err(error) if is_out_of_descriptors(&error) => return Err(error),
-                Err(_) if self.removed.is_cancelled() => return Err(unusable()),
-                // Its file may have been deleted. The page's hash cannot tell, since an erasure may bring it back.
-                Err(_) if checkpoints != self.checkpoints.load(SeqCst) => {}
-                Err(error) => {
-                    let (shard, error) = (self.shard, error.for_log());
-                    tracing::warn!(%shard, error, "the list of superseded rows is damaged");
-                    self.state.lock().progress = None;
-                    self.wanted.notify_one();
-                    return Err(unusable());
-                }
-            }
-        }
-    }
-
-    /// Takes in marks, which are of snapshots that the list has yet to reach, and gives the size of all
-    /// the recent ones.
+    /// Takes in marks, which are of snapshots that the list has yet to reach. It blocks if some must go into their
+    /// pages, and fails if neither the disk nor the memory has room.
     pub fn add(
         &self,
         mut marks: BTreeMap<Position, BatchMarks>,
         changes: Vec<Change>,
         values: Option<Arc<RecordBatch>>,
-    ) -> usize {
+    ) -> Result<()> {
         marks.values_mut().for_each(BatchMarks::sort);
-        let state = &mut *self.state.lock();
-        for (batch, new) in marks {
-            state.page_of(batch).include(&new);
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        for (batch, new) in marks.into_iter().map(|(batch, new)| (batch, Arc::new(new))) {
+            let mut end = None;
+            for (&(own, key), page) in state.pages.range_mut(..=(batch, Key::MAX)).rev() {
+                let first = if own == batch { key } else { Key::MIN };
+                new.within((first, end.replace(first))).inspect(|piece| page.include(piece));
+                if first == Key::MIN {
+                    break;
+                }
+            }
             let newest = state.newest_recent.entry(batch).or_default();
             *newest = new.newest().max(*newest);
             state.recent_bytes -= state.recent.get(&batch).map_or(0, |it| it.bytes());
-            state.recent_bytes += marks::update(&mut state.recent, batch, Arc::new(new)).bytes();
+            state.recent_bytes += marks::update(&mut state.recent, batch, new).bytes();
         }
         state.changes.add(changes, values);
-        state.recent_bytes
+        let [must_spill, _] = state.is_beyond_allowances();
+        drop(guard);
+        if !must_spill {
+            return Ok(());
+        }
+        let spilled = self.spill();
+        // Replicas fill their disks together, and readers must not wait for space.
+        let [_, is_full] = self.state.lock().is_beyond_allowances();
+        if is_full { spilled } else { Ok(()) }
     }
 }

@@ -43,6 +43,18 @@ impl<T: Copy + Eq + Hash> Numbered<T> {
         self.numbers.get(&thing).map(|&number| number as usize)
     }
 
+    /// Its numbers in the order of their things, and the place of each number in that order.
+    fn ranks(&self) -> (Vec<u32>, Vec<u32>)
+    where
+        T: Ord,
+    {
+        let mut in_order = Vec::from_iter(0..self.all.len() as u32);
+        in_order.sort_by_key(|&number| self.all[number as usize]);
+        let mut ranks = vec![0; in_order.len()];
+        (0..).zip(&in_order).for_each(|(rank, &number)| ranks[number as usize] = rank);
+        (in_order, ranks)
+    }
+
     fn number(&mut self, thing: T) -> usize {
         *self.numbers.entry(thing).or_insert_with(|| {
             self.all.push(thing);
@@ -128,7 +140,7 @@ impl Wholesale {
         (time, series)
     }
 
-    /// Gives the verdicts on the old rows, batch by batch, and leaves the keys that remain to an election.
+    /// Gives the verdicts on the old rows, by batch and key, and leaves the keys that remain to an election.
     pub fn decide(
         mut self,
         search: &Search,
@@ -187,17 +199,22 @@ impl Wholesale {
         };
         let (found, first) = (Cell::new(0), Snapshot(self.step.after.0 + 1));
         let sieve = Sieve { periods, series, admits: |key| wanted(key).is_some() };
+        let ((all_times, time_ranks), (all_series, series_ranks)) =
+            (self.times.ranks(), self.series.ranks());
         let is_done = || found.get() >= keys;
         search.scan_until((sieve, Span::through(self.step.after)), is_done, |old| {
             let place = wanted(old.key).filter(|_| !old.is_superseded_at(first));
             let Some((time, series)) = place else { return Ok(()) };
             found.set(found.get() + 1);
             let batch = batches.number(old.batch) as u64;
-            losers.push([old.batch.0.0, batch, (time as u64) << 32 | series as u64])
+            let place = u64::from(time_ranks[time]) << 32 | u64::from(series_ranks[series]);
+            losers.push([old.batch.0.0, batch, place])
         })?;
         let any = Arc::new(KeySet::Any);
         losers.finish(|[_, batch, place]| {
-            let (time, series) = ((place >> 32) as usize, place as u32 as usize);
+            let (time, series) =
+                (all_times[(place >> 32) as usize], all_series[place as u32 as usize]);
+            let (time, series) = (time as usize, series as usize);
             let slot = std::mem::replace(&mut self.slots[time][series], Slot::Closed);
             let Slot::Wanted(by, _) = slot else { return Ok(()) };
             let (key, batch) = (self.key_at(time, series), batches.all[batch as usize]);

@@ -407,7 +407,8 @@ async fn a_page_that_is_found_far_too_large_is_split() {
     }
     replica.restart(replica.machine.power_loss()).await;
     replica.check_recovers(&model, &replica).await;
-    assert_eq!(files_of_list(&replica).len(), 17);
+    // The marks of each of the sixteen batches are three pieces.
+    assert_eq!(files_of_list(&replica).len(), 1 + 16 * 3);
 }
 
 #[tokio::test(start_paused = true)]
