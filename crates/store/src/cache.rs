@@ -65,6 +65,8 @@ pub enum Subject {
     NarrowReads(BlockId, usize),
     /// Some totals of one tile without the rows of a mask, and the hash of that mask.
     TrueTotals(BlockId, usize, Patched),
+    /// A filter of all the keys of a shard.
+    SeenKeys,
     /// The series of a block, by their keys.
     Series(BlockId),
     /// Where its rows lie, for point reads.

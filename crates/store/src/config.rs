@@ -63,7 +63,7 @@ impl StoreConfig {
 
     /// The memory that a store counts for itself: its masks, and the rows that a compaction codes.
     pub fn own_memory_bytes(&self) -> usize {
-        (self.masks_budget_bytes / 4).saturating_mul(24)
+        (self.masks_budget_bytes / 4).saturating_mul(28)
             + self.blocks_at_once * self.block_rows * CODING_BYTES_PER_ROW
     }
 

@@ -57,6 +57,8 @@ pub struct StoreContext {
     pub pages: Cache,
     /// Those guides, and the maps of their blocks' series. A topic's take 6 B a row, and others a tenth of that.
     pub guides: Cache,
+    /// The filters of all keys, which only the resolvers of feeds without an order make.
+    pub seen_keys: Cache,
     /// What the resolvers may keep: their tables of series, an index of the newest batches, marks that
     /// are in no page yet, and the rows that were superseded last, with and without their values.
     pub series_tables: Allowance,
@@ -89,6 +91,7 @@ impl StoreContext {
             runs: Cache::new(budget_bytes / 4 * 3),
             pages: Cache::new(budget_bytes / 4),
             guides: Cache::new((budget_bytes / 4).saturating_mul(5)),
+            seen_keys: Cache::new(budget_bytes),
             series_tables: Allowance::new(budget_bytes),
             recent_keys: Allowance::new(budget_bytes / 4),
             kept_rows: Allowance::new(budget_bytes / 16),

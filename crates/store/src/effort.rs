@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyfold_host::lock::Mutex;
 use tallyfold_model::Snapshot;
 use tokio::time::Instant;
 
@@ -21,6 +22,8 @@ pub struct Effort {
     pub newest_bulk: Snapshot,
     /// When a dashboard or a lookup last read the shard.
     pub last_read: Option<Instant>,
+    /// How many of them are waiting for the resolver.
+    pub waiting_reads: u32,
     /// How many of those reads were slow.
     pub slow_reads: u64,
 }
@@ -40,6 +43,23 @@ impl Effort {
     pub(crate) fn note_read(&mut self, asked: Instant) {
         let now = *self.last_read.insert(Instant::now());
         self.slow_reads += u64::from(now - asked > SLOW_READ);
+    }
+}
+
+/// A dashboard or a lookup that waits for the resolver. A shard whose readers are all stalled still has some.
+pub(crate) struct WaitingRead<'a>(&'a Mutex<Effort>);
+
+impl<'a> WaitingRead<'a> {
+    pub fn of(effort: &'a Mutex<Effort>) -> Self {
+        effort.lock().waiting_reads += 1;
+        Self(effort)
+    }
+}
+
+impl Drop for WaitingRead<'_> {
+    fn drop(&mut self) {
+        let effort = &mut *self.0.lock();
+        (effort.waiting_reads, effort.last_read) = (effort.waiting_reads - 1, Some(Instant::now()));
     }
 }
 

@@ -484,7 +484,9 @@ impl Intake {
         let ledger = &self.0.ledger;
         let retracting = async {
             ledger.newest().await?;
-            ledger.retract(ledger.catalog().table(table)?.id, batch).await
+            let table = ledger.catalog().table(table)?.clone();
+            Box::pin(self.0.admit_retraction(&table, batch)).await?;
+            ledger.retract(table.id, batch).await
         };
         tokio::select! {
             biased;

@@ -7,6 +7,8 @@
 //! Each size of batch has its own account, so that bulk corrections do not shut out live readings. Within an
 //! account, batches go in the order in which they first came, however often they are refused meanwhile. A batch
 //! needs several replicas to take it at once, so one whose turn has come keeps it until it is committed.
+//!
+//! A retraction costs the resolver about as much as a correction of its batch's rows, so it is counted as one.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -14,8 +16,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tallyfold_codec::BatchRows;
-use tallyfold_model::{Code, Digest, Entry, Error, Result, Shard};
+use tallyfold_model::{Code, Digest, Entry, Error, Result, Shard, Version};
+use tallyfold_net::{Method, Purpose, Request};
 use tokio::time::{Instant, sleep_until};
 
 use super::Replica;
@@ -38,6 +42,24 @@ const ROOM_IS_HELD: Duration = Duration::from_secs(5);
 const PLACE_IS_KEPT: Duration = Duration::from_secs(120);
 /// Further batches have no place of their own, and come after all that do.
 const LONGEST_QUEUE: usize = 128;
+
+/// Waits until a shard may have a batch retracted. The reply is whether that has come in time.
+#[derive(Serialize, Deserialize)]
+pub struct AdmitRetraction {
+    pub shard: Shard,
+    pub digest: Digest,
+    pub rows: u32,
+}
+
+impl AdmitRetraction {
+    pub const TIMEOUT: Duration = LONGEST_WAIT.saturating_mul(2);
+}
+
+impl Request for AdmitRetraction {
+    type Reply = bool;
+    const METHOD: Method = Method { id: 74, purpose: Purpose::Copy, cancellable: true };
+    const SINCE: Version = Version::V13;
+}
 
 #[derive(Default)]
 pub struct Backpressure(Mutex<BTreeMap<Shard, [Account; ACCOUNTS.len()]>>);
@@ -104,6 +126,24 @@ impl Backpressure {
     /// Whether a shard whose resolver has this lag takes a batch now. If so, the batch is counted.
     fn admit(&self, shard: Shard, digest: Digest, rows: u32, lag: Duration) -> bool {
         let nth = ACCOUNTS.partition_point(|&(most_rows, _)| most_rows < rows);
+        self.admit_to(nth, (shard, digest, rows), lag)
+    }
+
+    /// The same for a retraction. However small, it is counted with the largest batches, and so holds up no live ones.
+    fn admit_retraction(&self, shard: Shard, digest: Digest, rows: u32, lag: Duration) -> bool {
+        let is_admitted = self.admit_to(ACCOUNTS.len() - 1, (shard, digest, rows), lag);
+        if is_admitted {
+            self.end_turns(shard, |own| own == digest);
+        }
+        is_admitted
+    }
+
+    fn admit_to(
+        &self,
+        nth: usize,
+        (shard, digest, rows): (Shard, Digest, u32),
+        lag: Duration,
+    ) -> bool {
         let (now, mut shards) = (Instant::now(), self.0.lock());
         let account = &mut shards.entry(shard).or_default()[nth];
         let is_resolved = |(at, _): &mut (Instant, u64)| now - *at > lag + COMMIT_DELAY;
@@ -126,14 +166,22 @@ impl Backpressure {
 
     /// Ends the turns of some batches.
     pub fn note_committed(&self, shard: Shard, batches: &[Entry]) {
+        self.end_turns(shard, |digest| batches.iter().any(|it| it.digest == digest));
+    }
+
+    fn end_turns(&self, shard: Shard, is_ended: impl Fn(Digest) -> bool) {
         for account in self.0.lock().get_mut(&shard).into_iter().flatten() {
-            account.queue.retain(|ticket| batches.iter().all(|it| it.digest != ticket.digest));
+            account.queue.retain(|ticket| !is_ended(ticket.digest));
         }
     }
 
     pub fn forget(&self, shard: Shard) {
         self.0.lock().remove(&shard);
     }
+}
+
+pub fn overloaded() -> Error {
+    Error::new(Code::Overloaded, "earlier corrections have yet to be worked in")
 }
 
 impl Replica {
@@ -146,23 +194,32 @@ impl Replica {
     ) -> Result<()> {
         let is_keyed =
             self.follower.catalog().tables.get(&shard.table).is_some_and(|it| it.is_keyed());
-        // Readers ask the peer, which slows the writers if it must.
-        if !is_keyed || self.is_behind_a_peer(shard) {
+        if !is_keyed {
             return Ok(());
         }
-        let (began, rows) = (Instant::now(), BatchRows::of(copy).count()? as u32);
-        let lag = || self.store.resolver_lag(shard);
+        let rows = BatchRows::of(copy).count()? as u32;
+        let admit = |lag| self.backpressure.admit(shard, digest, rows, lag);
+        self.await_room(shard, rows, admit).await.then_some(()).ok_or_else(overloaded)
+    }
+
+    pub(super) async fn admit_retraction(&self, ask: AdmitRetraction) -> bool {
+        let AdmitRetraction { shard, digest, rows } = ask;
+        let admit = |lag| self.backpressure.admit_retraction(shard, digest, rows, lag);
+        self.await_room(shard, rows, admit).await
+    }
+
+    /// Says whether so many rows have been admitted in time. `admit` is given the resolver's lag.
+    async fn await_room(&self, shard: Shard, rows: u32, admit: impl Fn(Duration) -> bool) -> bool {
+        // Readers ask the peer, which slows the writers if it must.
+        if self.is_behind_a_peer(shard) {
+            return true;
+        }
+        let (began, lag) = (Instant::now(), || self.store.resolver_lag(shard));
         // Slowing each sender is often enough, and spares it a refusal.
         let delay = LONGEST_WAIT.min(TIME_PER_ROW * rows);
         self.await_resolver(shard, delay, || lag() <= TOLERATED_LAG).await;
-        let admit = || self.backpressure.admit(shard, digest, rows, lag());
-        match self.await_resolver(shard, LONGEST_WAIT.saturating_sub(began.elapsed()), admit).await
-        {
-            true => Ok(()),
-            false => {
-                Err(Error::new(Code::Overloaded, "earlier corrections have yet to be worked in"))
-            }
-        }
+        let left = LONGEST_WAIT.saturating_sub(began.elapsed());
+        self.await_resolver(shard, left, || admit(lag())).await
     }
 
     /// Hastens a shard's resolver until something is done, and says whether that was within the limit.
@@ -206,6 +263,15 @@ mod tests {
         assert_eq!(admitted(0..50, Duration::ZERO), 5);
         tokio::time::sleep(SECOND).await;
         assert_eq!([SECOND, Duration::ZERO].map(|lag| admitted(5..55, lag)), [0, 5]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retractions_wait_for_a_resolver_that_lags_and_keep_no_live_batch_out() {
+        let (replica, lag) = (Backpressure::default(), 3 * SECOND);
+        let is_admitted =
+            |batch: &u128| replica.admit_retraction(SHARD, Digest(batch.to_le_bytes()), 5000, lag);
+        assert_eq!((0..1000).take_while(is_admitted).count(), 51);
+        assert!(admits(&replica, 0, 5000, lag));
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@
 
 mod absent_keys;
 mod audit;
-mod backpressure;
+pub(crate) mod backpressure;
 mod comparison;
 mod deltas;
 mod disk;

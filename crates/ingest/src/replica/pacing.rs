@@ -29,6 +29,8 @@ const WIDENING: f64 = 1.2;
 const NARROWING: Duration = Duration::from_secs(3);
 /// No turn is given while the resolver is further behind, and has yet to pass a large batch.
 const LONGEST_LAG: Duration = Duration::from_millis(250);
+/// Batches whose patience has run out get turns this far apart.
+const FORCED_SPACING: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 
 /// Waits for the turn of a batch with so many rows. The reply is whether that has come in time.
@@ -97,8 +99,8 @@ impl Pace {
 impl Replica {
     pub(super) async fn give_turn(&self, AwaitTurn { shard, rows, patience }: AwaitTurn) -> bool {
         let store = &self.store;
-        let has_readers = || store.effort(shard).last_read.is_some_and(|at| at.elapsed() < LATELY);
-        if !has_readers() {
+        let Effort { waiting_reads, last_read, .. } = store.effort(shard);
+        if waiting_reads == 0 && last_read.is_none_or(|at| at.elapsed() >= LATELY) {
             return true;
         }
         let deadline = Instant::now() + patience.min(LATELY);
@@ -111,11 +113,19 @@ impl Replica {
             store.resolver_lag(shard) > LONGEST_LAG
                 && store.resolved(shard) < store.effort(shard).newest_bulk
         };
-        // The first in line goes in any case, so that a slow shard does not refuse every large batch.
         while let (due, now) = (pace.next_turn(store.effort(shard)), Instant::now())
             && (now < due || is_behind())
-            && now < deadline
         {
+            // The first in line goes in any case, so that a slow shard does not refuse every large batch. Those that
+            // have waited as long behind it must not all follow at once.
+            if now >= deadline
+                && pace.last.1 > 0
+                && now < pace.last.0 + patience.min(FORCED_SPACING)
+            {
+                return false;
+            } else if now >= deadline {
+                break;
+            }
             store.hasten_resolver(shard);
             sleep(if now < due { POLL.min(due - now) } else { POLL }).await;
         }

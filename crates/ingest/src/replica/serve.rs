@@ -12,7 +12,10 @@ use tallyfold_model::{
 use tallyfold_store::{BatchCopy, CopyHash};
 use tokio::time::timeout;
 
-use super::{Replica, View, deltas::EXPANSION, pacing::AwaitTurn, resent::FindRivals};
+use super::{
+    Replica, View, backpressure::AdmitRetraction, deltas::EXPANSION, pacing::AwaitTurn,
+    resent::FindRivals,
+};
 use crate::{
     Relay, budget,
     controller::{
@@ -68,6 +71,9 @@ impl Replica {
         });
         self.net.serve_with(self.clone(), |replica, _, ask: AwaitTurn| async move {
             Ok(replica.give_turn(ask).await)
+        });
+        self.net.serve_with(self.clone(), |replica, _, ask: AdmitRetraction| async move {
+            Ok(replica.admit_retraction(ask).await)
         });
         self.net.serve_with(self.store.clone(), |store, _, AskListed| {
             std::future::ready(Ok(store.shards().into_iter().map(|it| store.recorded(it)).min()))

@@ -4,7 +4,7 @@
 //! resolver follows the shard in *steps*: at once when a reader waits, and otherwise [now and then](pace).
 //!
 //! 1. The keys of the new rows are compared with the [newest time](crate::series_table) of their series. Nearly all are
-//!    later, and that is all they cost.
+//!    later, and that is all they cost. If most come in no order, a [filter](seen_keys) clears them instead.
 //! 2. For the others, an [index of recent keys](recent_keys) and the zone maps say which batches may have
 //!    them. For a batch that is merely late there are none.
 //! 3. Those batches are [searched](search) for the row that counts, and each [loser](election) is marked. The usual
@@ -32,6 +32,7 @@ mod recount;
 mod rivals;
 mod rows;
 mod search;
+mod seen_keys;
 mod sightings;
 mod sorted;
 mod step;

@@ -35,12 +35,14 @@ pub struct Outcome<'a> {
     /// Those rows whose values were read: the place of its change, its key, and where the values are.
     kept: Vec<(usize, Key, Arc<RecordBatch>, usize)>,
     verdicts: usize,
+    /// How many rows have lost, those that were entered included.
+    pub losers: usize,
 }
 
 impl<'a> Outcome<'a> {
     pub fn new(rows: &'a Rows<'a>, retracted: &'a BTreeMap<Position, Snapshot>) -> Self {
         let (arrived, marks, repeated, changes, kept, verdicts) = Default::default();
-        Self { rows, arrived, retracted, marks, repeated, changes, kept, verdicts }
+        Self { rows, arrived, retracted, marks, repeated, changes, kept, verdicts, losers: 0 }
     }
 
     /// Has the list take in the verdicts so far, if they are many. All those on the last row must have been added.
@@ -59,6 +61,7 @@ impl<'a> Outcome<'a> {
     pub fn add(&mut self, row: &Version, verdict: Verdict) {
         let &Version { key, batch, .. } = row;
         self.verdicts += 1;
+        self.losers += usize::from(matches!(verdict, Verdict::Superseded(_) | Verdict::Repeated));
         let is_gone_at = |at| self.retracted.get(&batch).is_some_and(|&gone| gone <= at);
         let (mark, change) = match verdict {
             Verdict::Superseded(mark) if is_gone_at(mark.from) => return,

@@ -11,7 +11,7 @@ use super::{
     search::{Search, Sought},
 };
 use crate::{
-    batch::Batch,
+    batch::{Batch, Position},
     blocks::{Request, StoredSegment},
     key::{Key, SeriesSieve, series_of},
     segment_handle::Segment,
@@ -28,9 +28,7 @@ struct Probe {
 }
 
 impl Probe {
-    fn of(mut keys: Vec<Key>) -> Self {
-        keys.sort_unstable();
-        keys.dedup();
+    fn of(keys: Vec<Key>) -> Self {
         Self { series: keys.iter().map(|key| key.series).collect(), keys }
     }
 }
@@ -44,7 +42,7 @@ impl Search<'_> {
         finds: &mut Finds,
     ) -> Result<()> {
         let (columns, copy) = (self.rows.columns, CopyPoints::of(copy)?);
-        if copy.rows() == 0 {
+        if copy.rows() == 0 || keys.is_empty() {
             return Ok(());
         }
         let sought = IntegerSet::of(keys.iter().map(|key| key.series.low as i64));
@@ -86,12 +84,9 @@ impl Search<'_> {
             return Ok(());
         }
         let stored = request.open_segment(segment, true)?;
-        let mut by_unit = BTreeMap::<usize, Vec<Key>>::new();
-        for (batch, keys) in listed {
-            stored
-                .unit_of(batch)?
-                .into_iter()
-                .for_each(|at| by_unit.entry(at).or_default().extend(&keys));
+        let mut by_unit = BTreeMap::<usize, Vec<Position>>::new();
+        for batch in listed {
+            stored.unit_of(batch)?.inspect(|&at| by_unit.entry(at).or_default().push(batch));
         }
         let units = stored.source.units()?;
         let is_open = |at: &usize| {
@@ -100,7 +95,8 @@ impl Search<'_> {
         };
         let mut open =
             Vec::from_iter((0..units.len()).filter(|_| !unlisted.is_empty()).filter(is_open));
-        for (at, keys) in by_unit.into_iter().filter(|(at, _)| open.binary_search(at).is_err()) {
+        for (at, batches) in by_unit.into_iter().filter(|(at, _)| open.binary_search(at).is_err()) {
+            let keys = sought.candidates.keys_of(&batches, &finds.finished);
             self.in_unit((request, &stored, at), &mut Probe::of(keys), finds)?;
         }
 

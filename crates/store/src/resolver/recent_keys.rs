@@ -223,22 +223,47 @@ impl Candidates {
         self.batches.iter().map(|it| it.0).collect()
     }
 
-    /// The unfinished keys that a batch may have, in order.
-    pub fn keys_of(&self, batch: Position, finished: &HashSet<Key>) -> Vec<Key> {
-        let later = &self.batches[self.batches.partition_point(|it| it.0 < batch)..];
-        let own = later.iter().take_while(|it| it.0 == batch);
-        let keys = own.flat_map(|&(_, start, end)| &self.keys[start..end]).copied();
+    /// The unfinished keys that some batches may have, in order.
+    pub fn keys_of(&self, batches: &[Position], finished: &HashSet<Key>) -> Vec<Key> {
+        let mut lists = Vec::new();
+        for &batch in batches {
+            let later = &self.batches[self.batches.partition_point(|it| it.0 < batch)..];
+            lists.extend(later.iter().take_while(|it| it.0 == batch).map(|it| (it.1, it.2)));
+        }
+        // Batches in no order each have a few rows of every cell. Their lists are then the same, and sorted already.
+        lists.sort_unstable_by_key(|&(start, _)| (self.keys[start], start));
+        lists.dedup();
+        let keys = lists.into_iter().flat_map(|(start, end)| &self.keys[start..end]).copied();
         let mut keys = Vec::from_iter(keys.filter(|key| !finished.contains(key)));
-        keys.sort_unstable();
+        keys.sort();
         keys.dedup();
         keys
     }
 
-    /// The same for each batch of a span that may have any.
-    pub fn within(&self, span: Span, finished: &HashSet<Key>) -> Vec<(Position, Vec<Key>)> {
+    /// The batches of a span that may have an unfinished key.
+    pub fn within(&self, span: Span, finished: &HashSet<Key>) -> Vec<Position> {
         let end = |snapshot| self.batches.partition_point(|it| it.0.0 <= snapshot);
-        let batches = self.batches[end(span.after)..end(span.through)].chunk_by(|a, b| a.0 == b.0);
-        let each = batches.map(|own| (own[0].0, self.keys_of(own[0].0, finished)));
-        each.filter(|(_, keys)| !keys.is_empty()).collect()
+        let lists = self.batches[end(span.after)..end(span.through)].iter();
+        let is_open = |it: &&(Position, usize, usize)| {
+            self.keys[it.1..it.2].iter().any(|key| !finished.contains(key))
+        };
+        let mut batches = Vec::from_iter(lists.filter(is_open).map(|it| it.0));
+        batches.dedup();
+        batches
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::batch::first_of;
+
+    #[test]
+    fn a_key_that_a_batch_repeats_has_one_entry() {
+        let mut index = RecentKeys::new(Allowance::new(usize::MAX));
+        index.begin_after(Snapshot::EMPTY);
+        let (source, key) = (index.list(first_of(Snapshot(1))).unwrap(), Key::MAX);
+        (0..1000).for_each(|_| _ = index.show(source, key, None));
+        assert_eq!(index.rivals((key, None), first_of(Snapshot(2))).count(), 1);
     }
 }

@@ -108,7 +108,7 @@ impl Search<'_> {
                 Stop::Logged(batch, place) => {
                     finds.turn_to_other_batches();
                     let keys = match sought.covers(batch.span()) {
-                        true => sought.candidates.keys_of(batch.id.position(), &finds.finished),
+                        true => sought.candidates.keys_of(&[batch.id.position()], &finds.finished),
                         false => {
                             let zone_map = self.rows.columns.time.and_then(|_| place.zone_map());
                             sought.during(zone_map.and_then(|it| it.times), &finds.finished)

@@ -10,6 +10,7 @@ use tallyfold_model::{Result, Snapshot, Span, TimeSpan};
 use super::{
     recent_keys::{Candidates, RecentKeys},
     rows::Rows,
+    seen_keys::{self, SeenKeys},
 };
 use crate::{
     batch::{Position, Wanted},
@@ -45,6 +46,7 @@ pub struct Sightings {
     /// Every stored row from this time on has been shown. It is `None` until some have.
     floor: Option<i64>,
     recent: RecentKeys,
+    pub seen: SeenKeys,
     /// How many rows have come lately, and how many of those from below the floor.
     rows: usize,
     rows_below_floor: usize,
@@ -57,6 +59,7 @@ impl Sightings {
             table: folder.series.clone(),
             floor: None,
             recent: RecentKeys::new(folder.context.recent_keys.clone()),
+            seen: SeenKeys::default(),
             rows: 0,
             rows_below_floor: 0,
             all_rows_below_floor: 0,
@@ -70,12 +73,41 @@ impl Sightings {
         (tile, batches): (&mut Tile, &[(Wanted, Role)]),
         (suspects, is_first): (&mut Vec<Suspect>, bool),
     ) -> Result<()> {
-        let slices = Runs::next_of(tile, rows, rows.columns.version)?;
+        let mut slices = Runs::next_of(tile, rows, rows.columns.version)?;
         if let Some(first) = slices.first().filter(|_| is_first) {
             self.cover(rows, step, &first.times)?;
         }
-        self.show_runs(&slices, batches, (true, are_unerased), |suspect| suspects.push(suspect));
+        let filter = self.seen.filter(&rows.shard.folder);
+        if let Some(mut filter) = filter.as_ref().map(|filter| filter.lock()) {
+            for runs in &mut slices {
+                runs.are_new = runs.keys().map(|key| seen_keys::enter(&mut filter, key)).collect();
+            }
+        }
+        let cleared =
+            self.show_runs(&slices, batches, (true, are_unerased), |it| suspects.push(it));
+        if filter.is_some() {
+            let keys = slices.iter().map(|runs| runs.times.len()).sum();
+            self.seen.note_entered(&rows.shard.folder, keys, cleared);
+        }
         self.fit(step.through);
+        Ok(())
+    }
+
+    /// Reads the keys of the batches through a snapshot into a [filter](seen_keys), if that is worth it. No later row
+    /// may have been shown, unless it will be again.
+    pub fn consider_filter(&mut self, rows: &Rows, through: Snapshot) -> Result<()> {
+        let (folder, span, mut keys) = (&rows.shard.folder, Span::through(through), 0);
+        let weight = || folder.shard_state.lock().weight_in(span);
+        let Some(mut filter) = self.seen.begin(folder, weight) else { return Ok(()) };
+        rows.visit(span, None, |mut tile, _| {
+            while !tile.is_finished() {
+                for key in Runs::next_of(&mut tile, rows, None)?.iter().flat_map(Runs::keys) {
+                    keys += u64::from(seen_keys::enter(&mut filter, key));
+                }
+            }
+            Ok(())
+        })?;
+        self.seen.finish(folder, filter, keys);
         Ok(())
     }
 
@@ -96,13 +128,15 @@ impl Sightings {
         Ok(())
     }
 
+    /// Says how many rows only the filter has cleared.
     fn show_runs(
         &mut self,
         slices: &[Runs],
         batches: &[(Wanted, Role)],
         (is_indexed, are_unerased): (bool, bool),
         mut suspect: impl FnMut(Suspect),
-    ) {
+    ) -> usize {
+        let mut cleared = 0;
         let (recent, floor) = (&mut self.recent, self.floor.unwrap_or(i64::MAX));
         let (mut sources, mut cursor) = (vec![None; batches.len()], Cursor::default());
         for runs @ Runs { batches: of_row, .. } in slices {
@@ -118,7 +152,9 @@ impl Sightings {
                 cursor.turn_to(runs.batch_before(row + times.len()));
                 let terms = (&mut cursor, floor, are_unerased);
                 table.show(terms, (series, times), |time, standing, cohort| {
-                    let (key, is_suspect) = (Key { time, series }, standing != Standing::First);
+                    let (key, is_late) = (Key { time, series }, standing != Standing::First);
+                    let is_suspect = is_late && runs.are_new.get(row) != Some(&true);
+                    cleared += usize::from(is_late && !is_suspect);
                     let batch = of_row[row.min(of_row.len() - 1)] as usize;
                     if let Some(Some(source)) = sources[batch] {
                         may_pass &= recent.show(source.of_suspects(is_suspect), key, cohort);
@@ -128,7 +164,7 @@ impl Sightings {
                         let version = runs.versions.get(row).copied().unwrap_or(i128::MIN);
                         suspect(Suspect { key, batch, standing, version, cohort });
                     }
-                    (may_pass, row) = (may_pass && !is_suspect, row + 1);
+                    (may_pass, row) = (may_pass && !is_late, row + 1);
                 });
                 run += 1;
                 // The rows that follow in a batch are mostly just like this one, and the index has them already.
@@ -140,6 +176,7 @@ impl Sightings {
             }
         }
         recent.enter();
+        cleared
     }
 
     /// No row after the snapshot `shown` has been shown.
@@ -270,6 +307,8 @@ struct Runs {
     versions: Vec<i128>,
     /// The place of each row's batch in its block, or the only one.
     batches: Vec<u32>,
+    /// Whether the filter of all keys lacked each. It is empty if there is none.
+    are_new: Vec<bool>,
 }
 
 impl Runs {
@@ -297,6 +336,10 @@ impl Runs {
             (times, rest) = rest.split_at(self.length(run));
             (series, times)
         })
+    }
+
+    fn keys(&self) -> impl Iterator<Item = Key> {
+        self.each().flat_map(|(series, times)| times.iter().map(move |&time| Key { time, series }))
     }
 
     /// Those of as many of a tile's next rows as may be held.
@@ -330,6 +373,7 @@ impl Runs {
             }
             None => columns.series_in(slice)?,
         };
-        Ok(Self { series, lengths, times: columns.times_in(slice)?, versions: Vec::new(), batches })
+        let (times, (versions, are_new)) = (columns.times_in(slice)?, Default::default());
+        Ok(Self { series, lengths, times, versions, batches, are_new })
     }
 }

@@ -45,6 +45,8 @@ pub struct Stepper {
     foreseen: Foreseen,
     /// How many rows are searched for at a time.
     most_rows: usize,
+    /// How many keys of the present step could not be cleared.
+    searched_keys: usize,
     /// What a restart would have to do again.
     pub unsaved_rows: usize,
     pub unsaved_searches: usize,
@@ -56,6 +58,7 @@ impl Stepper {
             sightings: Sightings::new(folder),
             foreseen: Foreseen::default(),
             most_rows: folder.context.config.searched_rows(),
+            searched_keys: 0,
             unsaved_rows: 0,
             unsaved_searches: 0,
         }
@@ -82,7 +85,12 @@ impl Stepper {
             let (batches, retracted) = (Span::through(span.after), &BTreeMap::new());
             self.recount(rows, Terms { at, batches, removed: &removed.first, retracted }, outcome)?;
         }
+        self.sightings.consider_filter(rows, span.after)?;
+        let (rows_before, losers_before) = (self.unsaved_rows, outcome.losers);
+        self.searched_keys = 0;
         self.take_arrivals(rows, span, outcome)?;
+        let in_vain = self.searched_keys.saturating_sub(outcome.losers - losers_before);
+        self.sightings.seen.note_searched(self.unsaved_rows - rows_before, in_vain);
         // An earlier try may have left marks that name rows which are being erased by now.
         if !removed.later.is_empty() || is_retry && !removed.all.is_empty() {
             let (batches, retracted) = (Span::through(span.through), &removed.later);
@@ -194,8 +202,11 @@ impl Stepper {
                 (same[0].key, if is_latest { Order::NewestFirst } else { Order::OldestFirst });
             rivals.clear();
             rivals.extend(self.sightings.rivals(&same[0]).take(MOST_RIVALS + 1));
-            let is_cleared = match (same, &mut *shortcut) {
-                ([_], _) if rivals.is_empty() && !may_be_unindexed => true,
+            if same.len() == 1 && rivals.is_empty() && !may_be_unindexed {
+                continue;
+            }
+            self.searched_keys += 1;
+            let is_taken = match (same, &mut *shortcut) {
                 ([only], Shortcut::Corrections(usual)) if usual.suits(only, &rivals) => {
                     usual.add(only, key.1, &rivals);
                     true
@@ -203,7 +214,7 @@ impl Stepper {
                 (_, Shortcut::Wholesale(wholesale)) => wholesale.takes(same, key.1),
                 _ => false,
             };
-            contested.extend((!is_cleared).then_some(key));
+            contested.extend((!is_taken).then_some(key));
         }
         self.sightings.note_examined();
         Ok(())

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use arrow::{array::ArrayRef, buffer::BooleanBuffer};
+use tallyfold_host::{Class, Turn};
 use tallyfold_model::{
     Attempt, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span, Watermarks,
 };
@@ -11,7 +12,7 @@ use tokio::time::Instant;
 
 use super::{Store, not_held};
 use crate::{
-    effort::Effort,
+    effort::{Effort, WaitingRead},
     folder::Folder,
     reader::ShardReader,
     resolver::has_series,
@@ -30,13 +31,14 @@ impl Store {
         through: Snapshot,
         batches: u64,
     ) -> Result<ShardReader> {
-        self.reader_without(Snapshot::EMPTY, shard, through, batches).await
+        self.reader_without((Snapshot::EMPTY, false), shard, through, batches).await
     }
 
-    /// The same for an asker that wants no row that was removed through `erased` and is gone.
+    /// The same for an asker that wants no row that was removed through `erased` and is gone, and that may be a
+    /// dashboard or a lookup.
     async fn reader_without(
         &self,
-        erased: Snapshot,
+        (erased, is_pressing): (Snapshot, bool),
         shard: Shard,
         through: Snapshot,
         batches: u64,
@@ -85,6 +87,8 @@ impl Store {
                     )));
                 }
             }
+            let waits = is_pressing && held_since.is_some();
+            let _waiting = waits.then(|| WaitingRead::of(&folder.superseded.effort));
             advanced.await;
         }
     }
@@ -102,7 +106,8 @@ impl Store {
         let local = self.local(shard)?;
         loop {
             let advanced = local.folder.advanced.notified();
-            let reader = self.reader_without(erased, shard, through, batches).await?;
+            let asker = (erased, Turn::current().class <= Class::Lookup);
+            let reader = self.reader_without(asker, shard, through, batches).await?;
             if reader.watermark() == watermark || !local.folder.table()?.spec.expires_by_row() {
                 return Ok(reader);
             } else if reader.watermark() > watermark {

@@ -138,3 +138,21 @@ async fn large_batches_get_their_turns_while_small_ones_keep_a_slow_resolver_bus
     let took = tokio::select! { _ = join(live, lookups) => unreachable!(), took = bulk => took };
     assert!(took < Duration::from_secs(25), "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn retractions_are_slowed_while_most_resolvers_lag() {
+    let story = &Story::of(Cluster::of(3).await, spec(&[0, 1])).await;
+    for seq in 0..4 {
+        let rows = Vec::from_iter((0..80).flat_map(|it| readings(0..METERS, 80 * seq + it)));
+        story.save(0, id("a", seq as u64), &rows).await.unwrap();
+    }
+    seconds(5).await;
+    for (seq, node) in (0..).zip([3, 4, 5]) {
+        story.cluster.machine(node).slow_disk(Duration::from_secs(60));
+        story.cluster.intake(0).retract("t", &id("a", seq)).await.unwrap();
+        seconds(4).await;
+        let began = Instant::now();
+        story.cluster.intake(0).retract("t", &id("a", 3)).await.unwrap();
+        assert_eq!(began.elapsed() > Duration::from_millis(700), seq > 0, "{:?}", began.elapsed());
+    }
+}

@@ -1,5 +1,6 @@
 //! Replicas of a keyed shard agree with a naive model about which rows count, whatever befalls them.
 
+mod limits;
 mod marks;
 mod model;
 mod pace;
@@ -227,6 +228,49 @@ impl Story {
     }
 }
 
+impl Story {
+    /// The steady replica hears of many snapshots at once, a third of them retractions. Its steps may fail midway, and
+    /// be overtaken by an erasure before they are tried again.
+    async fn run_behind(&mut self) {
+        self.steady.feed(&self.model);
+        for _ in 0..8 {
+            for _ in 0..self.random.random_range(1..24) {
+                self.commit().await;
+                let count = self.model.batches.len();
+                if count > 0 && self.random.random_bool(0.4) {
+                    let first = if self.random.random() { 0 } else { count.saturating_sub(4) };
+                    self.model.newest.0 += 1;
+                    self.model.retract(self.random.random_range(first..count));
+                }
+            }
+            let Self { random, model, steady, .. } = self;
+            if random.random() {
+                steady
+                    .machine
+                    .fail_reads_at_random(["verdicts.sort", ".sort"][random.random_range(0..2)]);
+                steady.feed(model);
+                tokio::time::sleep(Duration::from_millis(random.random_range(400..1500))).await;
+                if random.random() && model.removals.erased == model.removals.erasing {
+                    model.newest.0 += 1;
+                    let (before, last) = (model.removals.erasing, model.newest.0);
+                    let through = Snapshot(random.random_range(before.0..last));
+                    let retracted = model.batches.iter().filter_map(|batch| batch.retracted);
+                    let erasing = retracted.filter(|at| *at <= through).fold(before, Snapshot::max);
+                    (model.removals.erasing, model.removals.version) = (erasing, model.newest);
+                }
+                steady.machine.fail_reads(None);
+            }
+            steady.feed(model);
+            rest().await;
+            let first = model.removals.erasing.0;
+            for through in first.max(model.newest.0.saturating_sub(40))..=model.newest.0 {
+                let after = Snapshot(through.saturating_sub(random.random_range(1..6)).max(first));
+                steady.check(model, Span { after, through: Snapshot(through) }).await.unwrap();
+            }
+        }
+    }
+}
+
 fn seeds() -> std::ops::Range<u64> {
     std::env::var("SEEDS").map_or(0..8, |range| {
         let (first, end) = range.split_once("..").expect("SEEDS is a range");
@@ -244,6 +288,15 @@ fn for_seeds(key: &[usize]) {
 #[test]
 fn a_meter_and_a_time_have_one_winner() {
     for_seeds(&[METER, TIME]);
+}
+
+#[test]
+fn a_step_with_many_retractions_is_right_about_each_of_its_snapshots() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let key: &[usize] = if seed.is_multiple_of(2) { &[METER, TIME] } else { &[NAME] };
+        runtime().block_on(async { Story::new(seed, key).await.run_behind().await });
+    }
 }
 
 #[test]

@@ -33,6 +33,23 @@ async fn start() -> (Model, Replica) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_query_counts_as_a_reader_while_it_waits() {
+    let (mut model, replica) = start().await;
+    stream(&mut model, &replica, 5, 3).await;
+    replica.machine.slow_disk(Duration::from_secs(30));
+    let terms = (model.table.watermark, model.removals.erasing);
+    let query = replica.store.reader_under(terms, SHARD, model.newest, 5);
+    tokio::select! {
+        _ = query => panic!("it has not waited"),
+        () = async {
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(replica.store.effort(SHARD).waiting_reads, 1);
+        } => {}
+    }
+    assert_eq!(replica.store.effort(SHARD).waiting_reads, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_steady_stream_gathers_for_some_seconds_and_is_no_lag() {
     let (mut model, replica) = start().await;
     let most = stream(&mut model, &replica, 110, 3).await.into_iter().max().unwrap();

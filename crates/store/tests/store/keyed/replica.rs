@@ -21,7 +21,7 @@ use crate::world::{SHARD, rest};
 
 pub struct Replica {
     pub machine: MemoryMachine,
-    host: Host,
+    pub host: Host,
     pub store: Store,
     pub config: StoreConfig,
     table: Arc<Mutex<Option<Arc<Table>>>>,
