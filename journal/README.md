@@ -22,6 +22,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [admission](admission.md) | One rule admits a commit, and one lookup tells an identity's state. | Yes |
 | [statuses-in-memory](statuses-in-memory.md) | A replica keeps each shard's recent records in memory, and queries share one list of statuses. | Yes |
 | [reads-before-the-entry](reads-before-the-entry.md) | A read gets the snapshot before its tick's entry, so a refresh serves two ticks. | Yes, but a slow refresh now [begins ahead](latency-between-sites.md). |
+| [bulky-calls](bulky-calls.md) | A large call between nodes is timed by its silence, and a long reply is pulled in pieces. | Yes |
 | [catching-up-by-files](catching-up-by-files.md) | A replica that is behind the log borrows a near one's files, which the leader approves. | Yes |
 | [audits](audits.md) | A replica is whole only once its batches agree with the ledger's count and digest. | Yes |
 | [what-the-ledger-deletes](what-the-ledger-deletes.md) | It lists each place where the ledger deletes, with the evidence that it needs. | A record |

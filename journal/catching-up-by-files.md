@@ -17,7 +17,7 @@ Only the last was built.
 | **The receiver borrows a near replica's files, and the leader approves them** | Chosen. Only the leader's message installs anything, under the old checks. The leader first finds the checkpoint's entry and timeline in its own history. |
 
 The receiver works only while the leader asks, so it needs no task that could be left behind. A loan ends when its lender purges erased keys. After any failure, and beside version 11, the records go as before.
-The log is trimmed to 1/64 of `memory_bytes` whenever it has grown by half. It still grows while a transfer is under way.
+The log is trimmed to 1/64 of `memory_bytes` whenever it has grown by half. During a transfer it [may take 1/32](bugs/ledger/slow-follower-pins-the-log.md).
 
 The tests freeze the near replica, and flip a bit in each long chunk. With the check of the fetched files planted out, the second failed. No test has a lender with a history that was given up.
 

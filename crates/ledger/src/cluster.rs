@@ -460,13 +460,16 @@ impl Cluster {
         message: M,
         timeout: Duration,
     ) -> Result<M::Reply> {
-        let id =
-            self.id.get().ok_or_else(|| Error::unavailable("this node is in no cluster yet"))?;
-        let call = self.net.call(to, &Stamped(*id, message), timeout);
+        let call = self.net.call(to, &self.stamp(message)?, timeout);
         call.await
     }
 
-    /// The same for whichever node listens at an address.
+    pub fn stamp<M>(&self, message: M) -> Result<Stamped<M>> {
+        let id = self.id.get().ok_or_else(|| Error::unavailable("this node is in no cluster yet"));
+        Ok(Stamped(*id?, message))
+    }
+
+    /// Calls whichever node listens at an address.
     pub async fn call_address<M: Message>(
         &self,
         address: &str,

@@ -226,7 +226,8 @@ async fn sweep(node: Arc<Node>) {
         let (Ok(incarnation), Ok(view)) = (node.incarnation(), node.view()) else { continue };
         node.reserve_space().await;
         let wanted_bytes = node.config.kept_log_bytes.max(view.index.size_bytes());
-        incarnation.trim_log(wanted_bytes.min(node.config.most_log_bytes / 2)).await;
+        let most_bytes = node.config.most_log_bytes;
+        incarnation.trim_log(wanted_bytes.min(most_bytes / 2), most_bytes).await;
         if let Some(through) = view.head.state.removals.log_erasing() {
             incarnation.erase_log(through).await;
             is_erasing = incarnation.log_erased_through() < through;

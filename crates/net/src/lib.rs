@@ -5,6 +5,7 @@
 //! must be idempotent. A [`Net`] runs over TCP, or over a [`MemoryNetwork`] that does all of those
 //! things on purpose.
 
+mod bulk;
 mod endpoint;
 mod lifts;
 mod lobby;
@@ -16,6 +17,7 @@ mod request;
 mod tcp;
 mod versions;
 
+pub use bulk::Progress;
 pub use lobby::{Lobby, Visitor};
 pub use memory::{MemoryNetwork, Weather};
 pub use meter::{KernelCounts, Traffic};

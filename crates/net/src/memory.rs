@@ -17,17 +17,22 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_host::Host;
 use tallyfold_model::{Error, Member, NodeId, Reason, Result};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until, timeout},
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Method, Net, Purpose, Traffic,
+    Method, Net, Progress, Purpose, Traffic,
     endpoint::{Destination, Endpoint, Transport},
     request::Letter,
 };
 
 /// About what TCP's framing adds to a message, so that byte budgets mean the same on both.
 const FRAMING_BYTES: usize = 8;
+/// About what one of TCP's packets takes of a large message.
+const PACKET_BYTES: usize = 50_000;
 
 /// How messages fare. The default is a perfect network with no delay.
 #[derive(Clone, Debug)]
@@ -61,6 +66,8 @@ struct Wires {
     chance: SmallRng,
     weather: Weather,
     distances: BTreeMap<NodeId, Duration>,
+    /// The bytes a second that reach a node, and until when its link is taken.
+    bandwidths: BTreeMap<NodeId, (f64, Instant)>,
     meddler: Box<dyn FnMut(Method, Bytes) -> Bytes + Send>,
     listeners: BTreeMap<Arc<str>, Incarnation>,
     cuts: BTreeSet<(NodeId, NodeId)>,
@@ -99,6 +106,7 @@ impl MemoryNetwork {
             chance: SmallRng::seed_from_u64(seed),
             weather: Weather::default(),
             distances: BTreeMap::new(),
+            bandwidths: BTreeMap::new(),
             meddler: Box::new(|_, body| body),
             listeners: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -145,6 +153,11 @@ impl MemoryNetwork {
     /// Has each message to or from a node take so much longer from now on.
     pub fn set_distance(&self, node: NodeId, one_way: Duration) {
         self.0.lock().distances.insert(node, one_way);
+    }
+
+    /// Has the large messages to a node share so many bytes a second from now on. Small ones overtake them.
+    pub fn set_bandwidth(&self, node: NodeId, bytes_per_second: f64) {
+        self.0.lock().bandwidths.insert(node, (bytes_per_second, Instant::now()));
     }
 
     /// Has every request and reply between two nodes pass through a function from now on.
@@ -221,6 +234,20 @@ impl MemoryNetwork {
         let resumed = self.0.lock().paused.get(&node).cloned();
         if let Some(resumed) = resumed {
             resumed.cancelled().await;
+        }
+    }
+
+    /// Takes as long as a node's link needs for the whole packets of a message.
+    async fn cross(&self, to: NodeId, bytes: usize, progress: Option<&Progress>) {
+        for _ in 0..bytes / PACKET_BYTES {
+            let crossed = self.0.lock().bandwidths.get_mut(&to).map(|(rate, taken_until)| {
+                let duration = Duration::from_secs_f64(PACKET_BYTES as f64 / *rate);
+                *taken_until = Instant::now().max(*taken_until) + duration;
+                *taken_until
+            });
+            let Some(crossed) = crossed else { return };
+            sleep_until(crossed).await;
+            progress.inspect(|it| it.note());
         }
     }
 
@@ -317,6 +344,7 @@ impl Transport for Plug {
                     callee: callee.clone(),
                     abandoned: abandoned.clone(),
                     hurried: hurried.clone(),
+                    progress: request.progress.clone(),
                 };
                 let (body, replies) = (request.body.clone(), replies.clone());
                 // A message on the wire outlives its sender, so this task belongs to neither host.
@@ -367,12 +395,14 @@ struct Exchange {
     callee: Incarnation,
     abandoned: CancellationToken,
     hurried: CancellationToken,
+    progress: Option<Progress>,
 }
 
 impl Exchange {
     /// What the caller gets to hear, if anything.
     async fn run(self, method: Method, body: Bytes) -> Option<Result<Bytes>> {
         let (network, from, to) = (&self.network, &self.caller.endpoint, &self.callee.endpoint);
+        network.cross(to.id, body.len(), self.progress.as_ref()).await;
         network.travel(from.id, to.id).await.then_some(())?;
         let meddle = |body| (network.0.lock().meddler)(method, body);
         let cancelled = async {
@@ -399,6 +429,7 @@ impl Exchange {
         };
         if let Ok(reply) = &reply {
             network.count(to, from, method.purpose, reply.len());
+            network.cross(from.id, reply.len(), self.progress.as_ref()).await;
         }
         network.travel(to.id, from.id).await.then_some(reply)
     }

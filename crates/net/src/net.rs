@@ -10,18 +10,20 @@ use std::{
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tallyfold_model::{Code, Error, Member, NodeId, Result, Version, VersionRange};
+use tallyfold_host::Host;
+use tallyfold_model::{Code, Error, Member, NodeId, Result, Version, VersionRange, encoding};
 use tokio::{
     sync::{oneshot, watch},
     time::Instant,
 };
 
 use crate::{
-    Method, Purpose, Request, Traffic, Versions,
+    Method, Progress, Purpose, Request, Traffic, Versions,
+    bulk::{Parking, WHOLE_BYTES},
     endpoint::{Destination, Endpoint, Transport},
     lifts::Lifts,
     losses::Losses,
-    request::{Letter, Outcome, decode_reply, encode, refusal, refusal_with_reason},
+    request::{Letter, Outcome, bounded, decode_reply, encode, refusal, refusal_with_reason},
 };
 
 /// How long a failed call is held against a node that is not heard from again.
@@ -41,11 +43,12 @@ pub struct Net {
     /// The nodes that were slow to answer their last probe.
     far: Arc<Mutex<BTreeSet<NodeId>>>,
     losses: Losses,
+    parking: Parking,
 }
 
 impl Net {
     pub(crate) fn new(endpoint: Arc<Endpoint>, transport: Arc<dyn Transport>) -> Self {
-        Self {
+        let net = Self {
             endpoint,
             transport,
             last_failures: Arc::default(),
@@ -53,7 +56,14 @@ impl Net {
             lifts: Lifts::default(),
             far: Arc::default(),
             losses: Losses::default(),
-        }
+            parking: Parking::default(),
+        };
+        net.serve_with(net.parking.clone(), Parking::read);
+        net
+    }
+
+    pub(crate) fn host(&self) -> &Host {
+        &self.endpoint.host
     }
 
     /// This node.
@@ -124,6 +134,7 @@ impl Net {
     {
         let (last_queried, lifts) = (self.last_queried.clone(), self.lifts.clone());
         let (losses, versions, me) = (self.losses.clone(), self.watch_versions(), self.me());
+        let (parking, host) = (self.parking.clone(), self.host().clone());
         self.endpoint.consensus_methods.write().extend(R::IS_CONSENSUS.then_some(R::METHOD.id));
         self.endpoint.register(
             R::METHOD,
@@ -137,6 +148,8 @@ impl Net {
                 let knows_reasons = from == me || versions.borrow().has(Version::V12);
                 let refusal = if knows_reasons { refusal_with_reason } else { refusal };
                 let lifts = (R::METHOD.purpose == Purpose::Ledger).then(|| lifts.clone());
+                let may_park = R::IS_BULKY && versions.borrow().has(Version::V13);
+                let parking = may_park.then(|| (parking.clone(), host.clone()));
                 Box::pin(async move {
                     let reply = async {
                         let (linger, work) = work?;
@@ -144,7 +157,14 @@ impl Net {
                         let linger =
                             if R::is_pressing(&reply) { Duration::ZERO } else { linger.reply };
                         let linger = lifts.map_or(linger, |it| linger.max(it.offer_reply(from)));
-                        Ok(Letter { linger, ..Letter::of(encode(&Outcome::Done(&reply))?) })
+                        let body = encoding::encode(&Outcome::Done(&reply))?;
+                        let body = match parking.filter(|_| body.len() > WHOLE_BYTES) {
+                            Some((parking, host)) => {
+                                encode(&Outcome::<()>::Parked(parking.park(&host, body.into())?))
+                            }
+                            None => bounded(body),
+                        };
+                        Ok(Letter { linger, ..Letter::of(body?) })
                     };
                     if R::METHOD.purpose != Purpose::Query {
                         return reply.await.unwrap_or_else(refusal);
@@ -176,28 +196,67 @@ impl Net {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
-        let (net, body, mut linger) = (self.clone(), self.encode(request), request.linger());
+        self.call_noting(to, request, timeout, R::IS_BULKY.then(Progress::default))
+    }
+
+    /// The same, and it tells `progress` as bytes move. With that, its timeout counts only silence.
+    pub fn call_noting<R: Request>(
+        &self,
+        to: NodeId,
+        request: &R,
+        timeout: Duration,
+        progress: Option<Progress>,
+    ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
+        let (net, letter) = (self.clone(), self.letter(request, progress.clone()));
         async move {
-            let body = body?;
-            if R::METHOD.purpose == Purpose::Query {
-                linger.request = linger.request.max(net.lifts.offer_query(to));
+            let reply = net.exchange(to, R::METHOD, letter?, timeout).await?;
+            match progress {
+                Some(progress) => net.open(to, reply, timeout, &progress).boxed().await,
+                None => decode_reply(&reply),
             }
-            if to == net.me() {
-                return decode_reply(&within(timeout, to, net.call_self(R::METHOD, body)).await?);
-            }
-            let address = net.endpoint.addresses.read().get(&to).cloned();
-            let address =
-                address.ok_or_else(|| Error::unavailable(format!("{to} has no known address")))?;
-            let destination = Destination { address, node: Some(to) };
-            let letter = Letter { body, linger: linger.request, reply_linger: linger.reply };
-            let call = net.transport.call(destination, R::METHOD, letter);
-            let reply = within(timeout, to, call).await;
-            match reply {
-                Ok(_) => drop(net.last_failures.lock().remove(&to)),
-                Err(_) => net.suspect(to),
-            }
-            decode_reply(&reply?)
         }
+    }
+
+    pub(crate) fn letter<R: Request>(
+        &self,
+        request: &R,
+        progress: Option<Progress>,
+    ) -> Result<Letter> {
+        let (body, linger) = (self.encode(request)?, request.linger());
+        Ok(Letter { body, linger: linger.request, reply_linger: linger.reply, progress })
+    }
+
+    /// `Ok` means that the node was heard, even if what it said is an error.
+    pub(crate) async fn exchange(
+        &self,
+        to: NodeId,
+        method: Method,
+        mut letter: Letter,
+        timeout: Duration,
+    ) -> Result<Bytes> {
+        if method.purpose == Purpose::Query {
+            letter.linger = letter.linger.max(self.lifts.offer_query(to));
+        }
+        if to == self.me() {
+            return within(timeout, to, self.call_self(method, letter.body)).await;
+        }
+        let address = self.endpoint.addresses.read().get(&to).cloned();
+        let address =
+            address.ok_or_else(|| Error::unavailable(format!("{to} has no known address")))?;
+        let progress = letter.progress.clone();
+        let call = self.transport.call(Destination { address, node: Some(to) }, method, letter);
+        let reply = match progress {
+            Some(progress) => tokio::select! { biased;
+                reply = call => reply.map_err(|error| error.at(to)),
+                () = progress.silence(timeout) => Err(late(to, timeout)),
+            },
+            None => within(timeout, to, call).await,
+        };
+        match reply {
+            Ok(_) => drop(self.last_failures.lock().remove(&to)),
+            Err(_) => self.suspect(to),
+        }
+        reply
     }
 
     /// A call that is made again and again, and whose silence is held against the node. It waits longer

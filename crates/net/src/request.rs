@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_model::{Code, Error, Result, Version, WholeError, encoding};
 use tokio::time::Instant;
 
+use crate::{Progress, bulk::Ticket};
+
 /// The most that a request or a reply may take, once encoded.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
@@ -77,6 +79,8 @@ pub(crate) struct Letter {
     pub linger: Duration,
     /// For a request, how long its reply may.
     pub reply_linger: Duration,
+    /// For a bulky request, what is told as its bytes or those of its reply move.
+    pub progress: Option<Progress>,
 }
 
 impl Letter {
@@ -99,6 +103,9 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// Whether consensus waits for it, so that it is handled on the thread that has read it. Between
     /// [replicas of the ledger](crate::Net::note_replicas) that is the thread for consensus.
     const IS_CONSENSUS: bool = false;
+    /// Whether it or its reply may take long to cross a link. Its timeout then counts only silence, and from
+    /// version 13 on a long reply comes in pieces, and may exceed [`MAX_MESSAGE_BYTES`].
+    const IS_BULKY: bool = false;
 
     /// How long this call may wait for company.
     fn linger(&self) -> Linger {
@@ -112,7 +119,10 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Result<Bytes> {
-    let bytes = encoding::encode(message)?;
+    bounded(encoding::encode(message)?)
+}
+
+pub(crate) fn bounded(bytes: Vec<u8>) -> Result<Bytes> {
     if bytes.len() > MAX_MESSAGE_BYTES {
         let message = format!("a message of {} bytes is too large to send", bytes.len());
         return Err(Error::new(Code::TooLarge, message));
@@ -135,14 +145,23 @@ pub(crate) enum Outcome<T> {
     Refused(Error),
     /// It needs version 12.
     RefusedWithReason(WholeError),
+    /// It needs version 13.
+    Parked(Ticket),
+}
+
+impl<T> Outcome<T> {
+    pub fn into_result(self) -> Result<T> {
+        match self {
+            Self::Done(reply) => Ok(reply),
+            Self::Refused(error) => Err(error),
+            Self::RefusedWithReason(error) => Err(error.into()),
+            Self::Parked(_) => Err(Error::corrupt("a reply that must come whole has been parked")),
+        }
+    }
 }
 
 pub(crate) fn decode_reply<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    match decode(bytes)? {
-        Outcome::Done(reply) => Ok(reply),
-        Outcome::Refused(error) => Err(error),
-        Outcome::RefusedWithReason(error) => Err(error.into()),
-    }
+    decode::<Outcome<T>>(bytes)?.into_result()
 }
 
 /// An error as the reply to any request, from a node of any version.

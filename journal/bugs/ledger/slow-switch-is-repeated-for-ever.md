@@ -8,6 +8,8 @@ crash or hang · several faults · P43, P44
 
 **Cause.** crates/ledger/src/consensus/transfer/files.rs:142 and 150. The switch takes longer than the call's 5 s. The repeated `Switch` then finds an empty slot and gets "given up", so the leader never learns of the success. pages.rs:90 does the same. By reading, deleting a large old index counts towards the 5 s.
 
-**Fix.** It is open. This has been proposed: Give a repeated order or page the last transfer's outcome. Let `Begin` succeed if the receiver is already within the leader's log.
+**Fix.** The receiver keeps a transfer's outcome for a repeated order or page. It answers each order within three seconds and goes on working, and the leader repeats an unanswered one for 20 s.
+`Begin` still fetches although the receiver may be within the log, since Raft would take that answer for the leader's own newest entry.
+What a transfer has left is now deleted a minute after its last order. A download that was given up used to stay, with any keys that were erased later. It costs the main job nothing, by reasoning.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `transfers::a_slow_switch_is_made_once` and `the_files_of_a_transfer_that_was_given_up_are_deleted` in the ledger's suite `cluster`.

@@ -8,6 +8,7 @@ crash or hang · several faults · P43, P44, P48
 
 **Cause.** crates/ledger/src/sealing/messages.rs:123 fetches a manifest as one message within a fixed 5 s, and after 200 ms asks the next holder for all of it too. Both replies share the link, time out, and begin again. Only rows get longer timeouts.
 
-**Fix.** It is open. This has been proposed: Fetch manifests in chunks that are kept, within the repair's rate, and ask another holder only when no bytes come.
+**Fix.** Every call for a manifest is [bulky](../../bulky-calls.md): it is timed by its silence, and one over 2 MiB is pulled in pieces from one holder at a time. Once bytes have come, another holder is asked only after 2 s without any.
+A worker fetches for 16 shards at once, where it used to for all. Manifests still do not count towards `repair_bytes_per_second`. Those of the main job are under 2 MiB, and travel as before.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, `sealing::a_large_manifest_crosses_a_slow_link_once` in the ledger's suite `cluster`, and the two tests of bulky calls in the suite `calls`.

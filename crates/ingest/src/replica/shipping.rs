@@ -53,6 +53,7 @@ pub(super) struct ReadChunk {
 impl Request for ReadChunk {
     type Reply = Option<Bytes>;
     const METHOD: Method = Method { id: 41, purpose: Purpose::Repair, cancellable: true };
+    const IS_BULKY: bool = true;
 }
 
 impl Replica {

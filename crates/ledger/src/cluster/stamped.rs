@@ -14,6 +14,8 @@ pub(crate) trait Message: Serialize + DeserializeOwned + Send + 'static {
     const SINCE: Version = Version::FIRST;
     /// See [`Request::IS_CONSENSUS`].
     const IS_CONSENSUS: bool = matches!(Self::METHOD.purpose, Purpose::Ledger);
+    /// See [`Request::IS_BULKY`].
+    const IS_BULKY: bool = false;
 
     /// See [`Request::linger`].
     fn linger(&self) -> Linger {
@@ -53,6 +55,7 @@ impl<M: Message> Request for Stamped<M> {
     const SINCE: Version = M::SINCE;
     const SPANS_LOSSES: bool = true;
     const IS_CONSENSUS: bool = M::IS_CONSENSUS;
+    const IS_BULKY: bool = M::IS_BULKY;
 
     fn linger(&self) -> Linger {
         self.1.linger()

@@ -19,7 +19,7 @@ use openraft::{
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Layout, NodeId, Result, Snapshot};
 use tokio::{
-    sync::{Mutex as AsyncMutex, RwLock, oneshot},
+    sync::{Mutex as AsyncMutex, RwLock, oneshot, watch},
     time::{sleep, timeout},
 };
 
@@ -38,7 +38,7 @@ use super::{
     slow_disk::{DiskPace, make_way_for_faster_disks},
     sole_voter::greet_the_silent,
     standing::{Standing, come_back, give_way_to_twin},
-    transfer::Transfers,
+    transfer::{Transfers, tidy_up},
     unavailable, voters,
 };
 use crate::{
@@ -59,6 +59,8 @@ pub(crate) struct Incarnation {
     pub replica: Arc<Replica>,
     pub(super) standing: Mutex<Standing>,
     pub(super) transfers: Transfers,
+    /// A follower that lacks the entry with this index is sent no more of the log, but the state.
+    pub(super) log_cut: watch::Sender<Option<u64>>,
     pub(super) detector: FailureDetector,
     pub(super) disk_pace: DiskPace,
     pub lease: Duration,
@@ -91,17 +93,23 @@ pub(crate) struct Incarnation {
 impl Incarnation {
     /// Has Raft purge all but about so many bytes of its log, once that is half as long again. Raft
     /// itself goes by the number of entries, and under load one entry has hundreds of batches.
-    pub async fn trim_log(&self, kept_bytes: u64) {
-        // A replica that is being sent the state will need all the log that follows it.
-        if self.transfers.is_sending()
-            || self.log.last_beyond(kept_bytes + kept_bytes / 2).is_none()
-        {
+    ///
+    /// A follower that is slow, or is being sent the state, may keep the log until it takes `most_bytes`.
+    pub async fn trim_log(&self, kept_bytes: u64, most_bytes: u64) {
+        let is_too_long = self.log.last_beyond(most_bytes).is_some();
+        let kept_bytes = if self.transfers.is_sending() { most_bytes } else { kept_bytes };
+        if !is_too_long && self.log.last_beyond(kept_bytes + kept_bytes / 2).is_none() {
             return;
         }
         // Raft purges only what its last checkpoint covers, so this may take effect at the next call.
+        let checkpoint = self.raft.metrics().borrow_watched().snapshot.map(|id| id.index);
         let _ = self.raft.trigger().snapshot().await;
         if let Some(index) = self.log.last_beyond(kept_bytes) {
             let _ = self.raft.trigger().purge_log(index).await;
+            // Raft puts off all of a purge while any follower's stream has yet to pass its end.
+            if is_too_long {
+                self.log_cut.send_replace(checkpoint.min(Some(index)));
+            }
         }
     }
 
@@ -276,6 +284,7 @@ async fn one_incarnation(
         replica,
         standing: Mutex::new(standing),
         transfers: Transfers::default(),
+        log_cut: watch::Sender::default(),
         detector: FailureDetector::default(),
         disk_pace: DiskPace::default(),
         lease,
@@ -318,6 +327,7 @@ async fn one_incarnation(
         error = give_way_to_twin(node, &incarnation) => Err(error),
         never = incarnation.incarnation_numbers.keep_saved() => never,
         never = greet_the_silent(node, &incarnation) => never,
+        never = tidy_up(node, &incarnation) => never,
         error = outgrown(node, &incarnation) => {
             is_outgrown = true;
             Err(error)

@@ -108,10 +108,12 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
-        // A replica that is being sent the state will need all the log that follows it.
-        let sending =
-            self.node.incarnation().is_ok_and(|incarnation| incarnation.transfers.is_sending());
-        (force || !sending).then(|| self.clone())
+        // A replica that is being sent the state will need the log that follows it, as far as that fits.
+        let most_bytes = self.node.config.most_log_bytes;
+        let must_wait = self.node.incarnation().is_ok_and(|incarnation| {
+            incarnation.transfers.is_sending() && incarnation.log.last_beyond(most_bytes).is_none()
+        });
+        (force || !must_wait).then(|| self.clone())
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {
@@ -126,7 +128,9 @@ impl RaftStateMachine<Types> for Machine {
         self.view = parcel.view;
         self.on_disk(|replica, view| replica.checkpoint(view)).await?;
         self.node.publish(self.view.clone(), None);
-        self.on_disk(|replica, view| replica.keep_only(view)).await
+        // The scrubber may be mending a file of the old index while its folder is deleted.
+        self.on_disk(|replica, view| replica.keep_only(view).or_else(|_| replica.keep_only(view)))
+            .await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {

@@ -212,7 +212,11 @@ impl Peer {
                 .call(self.to, Append { is_notice, ends, request: request.clone() }, limit)
                 .await
         };
-        let reply = self.insist(limit, call).await?;
+        let reply = tokio::select! {
+            biased;
+            error = self.left_behind(request.prev_log_id), if has_entries => return Err(unreachable(error).into()),
+            reply = self.insist(limit, call) => reply?,
+        };
         if has_entries {
             node.rivals.compare(self.to, start, sent);
         }
@@ -223,6 +227,15 @@ impl Peer {
                 Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
             }
         })
+    }
+
+    /// Returns once the log is no longer kept for a follower that has come only so far.
+    async fn left_behind(&self, has: Option<LogId>) -> Error {
+        let Ok(mut cut) = self.peers.node.incarnation().map(|it| it.log_cut.subscribe()) else {
+            return future::pending().await;
+        };
+        let _ = cut.wait_for(|cut| has.map(|id| id.index) < *cut).await;
+        unavailable("that replica is too far behind for the log")
     }
 
     /// Repeats a step of an append that runs out of time, while the peer answers heartbeats. Raft

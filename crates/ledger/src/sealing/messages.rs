@@ -6,17 +6,19 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{BatchId, Digest, Entry, Error, Layout, NodeId, Result, Shard, Snapshot};
-use tokio::time::timeout;
+use tallyfold_net::Progress;
 
 use crate::{
     Epoch,
     cluster::{Cluster, Message, message},
 };
 
-/// Long enough for a manifest over a slow link, or for a search of a month of them.
+/// Long enough to read a manifest, or to search a month of them. One that is on its way is timed by its silence.
 pub const TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a holder has before the next is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// The same once bytes have come. A second reply would only share the link with the first.
+const HEDGE_AFTER_BYTES: Duration = Duration::from_secs(2);
 
 /// Names a manifest to a worker that may hold it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,23 +36,31 @@ impl From<&Epoch> for ManifestId {
 /// Asks a replica of the ledger to make a manifest. The reply is `None` if it lacks the records.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MakeManifest(pub Shard, pub Epoch);
-message!(MakeManifest => Option<Bytes>, 20, Feed, cancellable: true);
+message!(MakeManifest => Option<Bytes>, 20, Feed, cancellable: true, {
+    const IS_BULKY: bool = true;
+});
 
 /// Asks a replica of the ledger for the epoch that ends at a snapshot and for its new manifest, if it
 /// has been resealed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadResealed(pub Shard, pub Snapshot);
-message!(ReadResealed => Option<(Epoch, Bytes)>, 24, Repair, cancellable: true);
+message!(ReadResealed => Option<(Epoch, Bytes)>, 24, Repair, cancellable: true, {
+    const IS_BULKY: bool = true;
+});
 
 /// Asks a worker for a manifest. The reply is `None` if it has no good one.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadManifest(pub Shard, pub ManifestId);
-message!(ReadManifest => Option<Bytes>, 21, Repair, cancellable: true);
+message!(ReadManifest => Option<Bytes>, 21, Repair, cancellable: true, {
+    const IS_BULKY: bool = true;
+});
 
 /// Asks a worker for the file of the manifest that ends at a snapshot, however damaged it is.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadManifestFile(pub Shard, pub Snapshot);
-message!(ReadManifestFile => Bytes, 25, Repair, cancellable: true);
+message!(ReadManifestFile => Bytes, 25, Repair, cancellable: true, {
+    const IS_BULKY: bool = true;
+});
 
 /// Asks a worker for the entries with one identity in some manifests.
 #[derive(Clone, Serialize, Deserialize)]
@@ -101,20 +111,29 @@ impl Cluster {
     where
         Accepting: Future<Output = Option<T>>,
     {
-        let mut nodes = nodes.into_iter();
+        let (mut nodes, progress) = (nodes.into_iter(), Progress::default());
         let mut calls = FuturesUnordered::new();
         loop {
-            calls.extend(nodes.next().map(|node| self.call(node, message.clone(), TIMEOUT)));
-            match timeout(HEDGE_AFTER, calls.next()).await {
-                Ok(None) => {
-                    return Err(Error::unavailable("no holder within reach has its manifest"));
+            if let Some(node) = nodes.next() {
+                let (request, noted) = (self.stamp(message.clone())?, progress.clone());
+                calls.push(self.net.call_noting(node, &request, TIMEOUT, Some(noted)));
+            }
+            let silence = async {
+                progress.silence(HEDGE_AFTER).await;
+                if progress.has_begun() {
+                    progress.silence(HEDGE_AFTER_BYTES).await;
                 }
-                Ok(Some(Ok(reply))) => {
-                    if let Some(accepted) = accept(reply).await {
-                        return Ok(accepted);
-                    }
-                }
-                Ok(Some(Err(_))) | Err(_) => {}
+            };
+            let reply = tokio::select! {
+                biased;
+                reply = calls.next() => reply,
+                () = silence => continue,
+            };
+            let none = || Error::unavailable("no holder within reach has its manifest");
+            if let Ok(reply) = reply.ok_or_else(none)?
+                && let Some(accepted) = accept(reply).await
+            {
+                return Ok(accepted);
             }
         }
     }

@@ -145,6 +145,11 @@ impl Log {
         self.memory.lock().entries.last()
     }
 
+    /// The last entry that is gone.
+    pub fn purged(&self) -> Option<LogId> {
+        self.memory.lock().entries.purged
+    }
+
     /// The last entry that may have been acknowledged.
     pub fn last_synced(&self) -> Option<LogId> {
         self.memory.lock().entries.purged.max(*self.synced.borrow())

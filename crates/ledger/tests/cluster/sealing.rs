@@ -732,8 +732,8 @@ async fn a_forgotten_table_whose_id_is_a_view_s_does_not_pass_for_a_dropped_one(
     assert!(!is_fed_with(&mut story, holder, shard, held).await);
 }
 
-#[tokio::test(start_paused = true)]
-async fn parts_with_many_positions_end_their_epoch_early() {
+/// A story whose first epoch is sealed and has a manifest of 4.5 MB, and the snapshots of its batches.
+async fn story_with_many_positions() -> (Story, Vec<Snapshot>) {
     let mut story = Story::new(None).await;
     let key = PrimaryKey { name: "k_pkey".into(), columns: vec![0], version_column: None };
     let keyed = Step::CreateTable(TableSpec { primary_key: Some(key), ..table("k") });
@@ -750,7 +750,30 @@ async fn parts_with_many_positions_end_their_epoch_early() {
         };
         snapshots.push(at);
     }
-    let sealed = || story.cluster.ledger(0).sealed(story.shard);
-    until(|| sealed() > Snapshot::EMPTY).await;
-    assert_eq!(sealed(), snapshots[4]);
+    until(|| story.cluster.ledger(0).sealed(story.shard) > Snapshot::EMPTY).await;
+    (story, snapshots)
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_with_many_positions_end_their_epoch_early() {
+    let (story, snapshots) = story_with_many_positions().await;
+    assert_eq!(story.cluster.ledger(0).sealed(story.shard), snapshots[4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_manifest_crosses_a_slow_link_once() {
+    let (mut story, _) = story_with_many_positions().await;
+    sleep(ms(10_000)).await;
+    let (worker, network) = (story.holders[0], story.cluster.network.clone());
+    let files = story.manifest_files(worker);
+    let bytes = files.values().map(Vec::len).sum::<usize>() as u64;
+    assert!(bytes > 4_000_000);
+    network.set_bandwidth(NodeId(worker), 200_000.0);
+    network.set_distance(NodeId(worker), ms(150));
+    let repaired = || network.traffic().bytes_for(tallyfold_net::Purpose::Repair);
+    let before = repaired();
+    story.restart_from(worker, story.without_manifests(worker)).await;
+    sleep(ms(10_000 + bytes / 200)).await;
+    assert!(story.manifest_files(worker) == files);
+    assert!(repaired() - before < bytes * 11 / 10);
 }

@@ -177,6 +177,9 @@ impl Connection {
     ) -> io::Result<()> {
         match frame {
             Frame::Piece { call, leg, body, last } => {
+                if leg == Leg::Reply && !last {
+                    self.session.lock().note_progress(call);
+                }
                 let Some(message) = inbox.add((call, leg), body, last)? else { return Ok(()) };
                 match leg {
                     Leg::Request { method } => self.serve(endpoint, call, method, message),

@@ -17,7 +17,7 @@ use super::{
     outbox::Outbox,
     pulse::{PATIENCE, Pulse},
 };
-use crate::{MAX_MESSAGE_BYTES, Method, Purpose, request::Letter};
+use crate::{MAX_MESSAGE_BYTES, Method, Progress, Purpose, request::Letter};
 
 /// So many messages are company enough, and each holds the number of a call.
 const MOST_LINGERING: usize = MAX_CALLS / 16;
@@ -44,6 +44,7 @@ struct Call {
     /// Whether its handler may wait for news, so that it need not be answered soon even if it is hurried.
     is_held: bool,
     urgent: bool,
+    progress: Option<Progress>,
 }
 
 struct Served {
@@ -71,7 +72,7 @@ impl Session {
     pub fn call(
         &mut self,
         method: Method,
-        Letter { body, linger, reply_linger }: Letter,
+        Letter { body, linger, reply_linger, progress }: Letter,
         now: Instant,
     ) -> Result<(CallId, oneshot::Receiver<Result<Bytes>>)> {
         if let Some(why) = &self.ended {
@@ -84,7 +85,7 @@ impl Session {
         let (reply, receiver) = oneshot::channel();
         self.calls.resize_with(self.calls.len().max(id + 1), || None);
         let is_held = method.purpose == Purpose::Feed;
-        self.calls[id] = Some(Call { method: method.id, reply, is_held, urgent: false });
+        self.calls[id] = Some(Call { method: method.id, reply, is_held, urgent: false, progress });
         let id = id as CallId;
         self.outbox.push(id, Leg::Request { method: method.id }, method.purpose, body);
         self.send_within(linger);
@@ -105,6 +106,16 @@ impl Session {
             self.signal(method.purpose, Frame::Cancel(id));
         }
         self.expect_soon(id, now);
+    }
+
+    /// Notes that a piece of one of our calls, or of its reply, has moved. Only some large messages are under way
+    /// at once, so it counts for all calls of that method, which may be waiting their turn.
+    pub fn note_progress(&self, id: CallId) {
+        if let Some(Some(Call { method, progress: Some(_), .. })) = self.calls.get(usize::from(id))
+        {
+            let alike = self.calls.iter().flatten().filter(|it| it.method == *method);
+            alike.filter_map(|it| it.progress.as_ref()).for_each(Progress::note);
+        }
     }
 
     pub fn replied(&mut self, id: CallId, reply: Result<Bytes>) -> io::Result<()> {
@@ -180,6 +191,7 @@ impl Session {
     /// The frames of the next packet, and what each of them is for and takes, less the end of their code.
     pub fn next_packet(&mut self) -> (Vec<u8>, Vec<(Purpose, usize)>) {
         let (mut frames, mut sizes) = (FrameWriter::new(&mut self.said), Vec::new());
+        let mut begun = Vec::new();
         while let Some((purpose, frame)) = self.outbox.pop(frames.used_bytes()) {
             let start = frames.wire_bytes();
             let served = match frame {
@@ -189,11 +201,18 @@ impl Session {
             let is_list = matches!(purpose, Purpose::Ledger | Purpose::Feed);
             frames.add(&frame, served.map_or(0, |it| it.method), is_list);
             sizes.push((purpose, frames.wire_bytes() - start));
-            if let Frame::Piece { call, leg: Leg::Reply, last: true, .. } = frame {
-                self.serving.remove(&call);
+            match frame {
+                Frame::Piece { call, leg: Leg::Reply, last: true, .. } => {
+                    self.serving.remove(&call);
+                }
+                Frame::Piece { call, leg: Leg::Request { .. }, last: false, .. } => {
+                    begun.push(call)
+                }
+                _ => {}
             }
         }
         let frames = frames.finish();
+        begun.into_iter().for_each(|call| self.note_progress(call));
         self.due = self.due.filter(|_| !self.outbox.is_empty());
         if !frames.is_empty() {
             self.pulse.wrote(Instant::now());

@@ -46,6 +46,20 @@ impl Request for Stroll {
     }
 }
 
+/// Asks for so many bytes.
+#[derive(Serialize, Deserialize)]
+struct Download(usize);
+
+impl Request for Download {
+    type Reply = Bytes;
+    const METHOD: Method = Method { id: 8, purpose: Purpose::Repair, cancellable: true };
+    const IS_BULKY: bool = true;
+}
+
+fn pattern(bytes: usize) -> Bytes {
+    (0..bytes).map(|at| (at % 251) as u8).collect()
+}
+
 fn member(id: u32, peer: impl ToString) -> Member {
     let (site, peer) = (format!("s{id}"), peer.to_string());
     Member { id: NodeId(id), site, peer, roles: Roles::default(), retiring: false }
@@ -71,6 +85,7 @@ fn serve(net: &Net) -> Arc<Waits> {
     let waits = Arc::new(Waits { begun: Semaphore::new(0), dropped: Semaphore::new(0) });
     let counted = waits.clone();
     net.serve(|_, Echo(bytes)| async { Ok(bytes) });
+    net.serve(|_, Download(bytes)| async move { Ok(pattern(bytes)) });
     net.serve(|_, Stroll(_)| async { Ok(()) });
     net.serve(move |_, Wait| {
         let running = Running(counted.clone());

@@ -148,3 +148,36 @@ async fn an_error_keeps_its_reason_once_every_node_can_read_that() {
     callee.activate(Version::V12);
     assert_eq!(reason(&caller).await, Some(Reason::NotUtf8));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bulky_reply_crosses_a_slow_link_once_and_keeps_its_pieces_through_cuts() {
+    const BYTES: usize = 20 << 20;
+    let network = MemoryNetwork::new(1);
+    let [caller, callee] =
+        [(0, "a"), (1, "b")].map(|(id, at)| network.attach(&member(id, at), host()));
+    caller.learn(&member(1, "b"));
+    serve(&callee);
+    network.set_bandwidth(NodeId(0), 100_000.0);
+    let download = || caller.call(NodeId(1), &Download(BYTES), Duration::from_secs(5));
+    let sent = || callee.traffic().total_bytes() as usize;
+    assert!(download().await.unwrap() == pattern(BYTES), "it comes whole in version 12");
+
+    callee.activate(Version::V13);
+    let cuts = async {
+        loop {
+            tokio::time::sleep(Duration::from_secs(60)).await;
+            network.cut(NodeId(0), NodeId(1));
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            network.heal();
+        }
+    };
+    let before = sent();
+    tokio::select! {
+        reply = download() => assert!(reply.unwrap() == pattern(BYTES)),
+        never = cuts => never,
+    }
+    assert!(sent() - before < BYTES * 3 / 2, "{} bytes", sent() - before);
+
+    network.cut(NodeId(0), NodeId(1));
+    assert_eq!(download().await.unwrap_err().code, Code::Timeout);
+}

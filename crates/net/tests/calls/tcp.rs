@@ -256,3 +256,30 @@ async fn a_node_tells_its_twin_from_itself_and_from_others() {
     assert!(a.net.has_twin_at(&twin.me.peer).await);
     assert!(!a.net.has_twin_at(&a.me.peer).await && !a.net.has_twin_at(&b.me.peer).await);
 }
+
+#[tokio::test]
+async fn a_bulky_call_outlasts_its_timeout_while_its_bytes_come() {
+    const SILENCE: Duration = Duration::from_secs(2);
+    let (a, b) = pair().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    a.net.learn(&member(1, listener.local_addr().unwrap()));
+    let address = b.me.peer.clone();
+    tokio::spawn(async move {
+        let (mut near, _) = listener.accept().await.unwrap();
+        let mut far = TcpStream::connect(address).await.unwrap();
+        let ((mut asking, mut told), (mut telling, mut asked)) = (near.split(), far.split());
+        let trickle = async {
+            let mut buffer = [0; 8192];
+            while let Ok(bytes @ 1..) = telling.read(&mut buffer).await {
+                told.write_all(&buffer[..bytes]).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let _ = tokio::join!(tokio::io::copy(&mut asking, &mut asked), trickle);
+    });
+    let began = std::time::Instant::now();
+    assert!(
+        a.net.call(NodeId(1), &Download(2_000_000), SILENCE).await.unwrap() == pattern(2_000_000)
+    );
+    assert!(began.elapsed() > SILENCE);
+}

@@ -12,12 +12,15 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, stream, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{NodeId, Result, Snapshot, Version};
-use tokio::time::{Instant, sleep, timeout};
+use tallyfold_model::{Code, Error, NodeId, Result, Snapshot, Version};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
+};
 
-use super::{Header, Incoming, TIMEOUT, TRIES, abandon};
+use super::{Header, Incoming, LONGEST_BUSY, LONGEST_IDLE, STEP, TIMEOUT, abandon};
 use crate::{
     cluster::message,
     consensus::{Incarnation, LogId, Vote, unavailable},
@@ -27,13 +30,8 @@ use crate::{
 };
 
 const CHUNKS_IN_FLIGHT: usize = 4;
-const STEP: Duration = Duration::from_secs(1);
 /// How long a lender, or the leader, may take to apply an entry that is known to be committed.
 const LAG: Duration = Duration::from_millis(500);
-/// A receiver that checks its files is busy for a while. One whose disk hangs must not keep the leader's log for ever.
-const LONGEST_BUSY: Duration = Duration::from_secs(600);
-/// A loan ends if nothing has been read of it for so long.
-const LOAN_IDLE: Duration = Duration::from_secs(20);
 
 /// From the leader to the receiver.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -57,6 +55,7 @@ enum Order {
 enum Progress {
     /// It is still at work on an earlier order.
     Busy,
+    /// It has finished the last step, and is ready for the next or has begun that.
     Fetching,
     /// The checkpoint's entry, and the position that its lender had reached once it had listed the files.
     Fetched(LogId, LogPosition),
@@ -71,12 +70,16 @@ enum Progress {
 /// [`CatchUp`] leads to them, and that shows that every member knows them.
 #[derive(Serialize, Deserialize)]
 struct Borrow(LogId);
-message!(Borrow => (Loan, LogPosition), 194, Ledger);
+message!(Borrow => (Loan, LogPosition), 194, Ledger, {
+    const IS_BULKY: bool = true;
+});
 
 /// A chunk of a loan's files. Without one, the loan is given back.
 #[derive(Serialize, Deserialize)]
 struct Read(u64, Option<Chunk>);
-message!(Read => Bytes, 195, Ledger);
+message!(Read => Bytes, 195, Ledger, {
+    const IS_BULKY: bool = true;
+});
 
 pub(super) struct Fetch {
     lender: NodeId,
@@ -94,17 +97,11 @@ pub(super) async fn direct(
     header: Header,
     least: LogId,
 ) -> Result<Option<Vote>> {
-    let (mut order, mut failures, mut advanced) = (Order::Begin(least), 0, Instant::now());
-    let mut _under_way = None;
+    let (mut order, mut advanced, mut under_way) = (Order::Begin(least), Instant::now(), None);
     loop {
-        let progress = match node.cluster.call(to, CatchUp { header, order }, TIMEOUT).await {
-            Err(_) if failures < TRIES && incarnation.hears(to) => {
-                failures += 1;
-                continue;
-            }
-            progress => progress?,
-        };
-        (failures, _under_way) = (0, Some(incarnation.transfers.sending.read().await));
+        let (here, message) = ((node, incarnation), CatchUp { header, order });
+        let progress = super::order(here, to, message, under_way.is_some()).await?;
+        under_way = Some(incarnation.transfers.sending.read().await);
         order = match progress {
             Progress::Busy if advanced.elapsed() < LONGEST_BUSY => continue,
             Progress::Fetching => Order::GoOn,
@@ -112,6 +109,9 @@ pub(super) async fn direct(
                 let _ =
                     timeout(LAG, node.reached(position.snapshot.max(Snapshot(last.index)))).await;
                 let head = &node.view()?.head;
+                if last != least && Some(last) <= incarnation.log.purged() {
+                    return Err(unavailable("the log has passed the files that were fetched"));
+                }
                 let is_ours = (Some(least)..=head.applied).contains(&Some(last))
                     && (last == least || incarnation.log.recall(last).is_some())
                     && head.state.timeline_ids.find(position) == Finding::Held;
@@ -133,33 +133,17 @@ pub(super) fn serve(node: &Arc<Node>) {
         if let Some(higher) = header.outvoted(&incarnation, leader)? {
             return Ok(Progress::Ended(higher));
         }
-        let Ok(mut slot) = timeout(STEP, incarnation.transfers.incoming.lock()).await else {
-            return Ok(Progress::Busy);
-        };
-        let here = (&*node, &*incarnation);
-        let incoming = match (slot.take_if(|(transfer, _)| *transfer == header.transfer), order) {
-            (Some((_, Incoming::Fetched(Fetched(view, _)))), Order::Switch) => {
-                return header.install(here, leader, view).await.map(Progress::Ended);
-            }
-            (Some((_, Incoming::Files(fetch))), _) => fetch.go_on(&node).await,
-            (Some((_, incoming)), _) => Ok(incoming),
-            (None, Order::Begin(least)) => {
-                abandon(here, slot.take()).await?;
-                Fetch::begin(here, leader, least).await.map(Incoming::Files)
-            }
-            (None, _) => return Err(unavailable("that transfer was given up")),
-        };
-        let incoming = incoming.inspect_err(|error| {
-            tracing::warn!(%error, "the ledger's files cannot be fetched, so its leader sends the records");
+        let lock = incarnation.transfers.incoming.clone().lock_owned();
+        let Ok(mut slot) = timeout(STEP, lock).await else { return Ok(Progress::Busy) };
+        let (report, progress) = oneshot::channel();
+        node.host.clone().spawn(async move {
+            let here = (&*node, &*incarnation);
+            drop(report.send(carry_out(here, leader, CatchUp { header, order }, &mut slot).await));
         });
-        *slot = incoming.ok().map(|it| (header.transfer, it));
-        Ok(match &*slot {
-            Some((_, Incoming::Files(_))) => Progress::Fetching,
-            Some((_, Incoming::Fetched(Fetched(view, position)))) => {
-                view.head.applied.map_or(Progress::Failed, |last| Progress::Fetched(last, *position))
-            }
-            _ => Progress::Failed,
-        })
+        match timeout(2 * STEP, progress).await {
+            Ok(progress) => progress.map_err(unavailable)?,
+            Err(_) => Ok(Progress::Fetching),
+        }
     });
     node.serve(|node, _, Borrow(least)| async move {
         let _ = timeout(LAG, node.reached(Snapshot(least.index))).await;
@@ -168,6 +152,8 @@ pub(super) fn serve(node: &Arc<Node>) {
         if node.view()?.head.applied < Some(least) || !incarnation.has_sound_disk() {
             return Err(unavailable("this replica has no state to lend"));
         }
+        let at_work = |_| Error::new(Code::Overloaded, "a checkpoint is being made for a loan");
+        let _lending = incarnation.transfers.lending.try_lock().map_err(at_work)?;
         let (replica, lender) = (incarnation.replica.clone(), node.clone());
         let loan = node.host.io(move || replica.lend(|| lender.view())).await;
         let loan = node.suspect_index(loan)?;
@@ -175,7 +161,7 @@ pub(super) fn serve(node: &Arc<Node>) {
             (Arc::downgrade(&incarnation.replica), loan.id, node.host.clone());
         node.host.spawn(async move {
             loop {
-                sleep(LOAN_IDLE).await;
+                sleep(LONGEST_IDLE).await;
                 let Some(replica) = replica.upgrade() else { return };
                 if host.io(move || replica.end_loan_if_idle(id)).await {
                     return;
@@ -197,6 +183,40 @@ pub(super) fn serve(node: &Arc<Node>) {
     });
 }
 
+/// The receiver's part.
+async fn carry_out(
+    here: (&Node, &Incarnation),
+    leader: NodeId,
+    CatchUp { header, order }: CatchUp,
+    slot: &mut Option<(u64, Incoming)>,
+) -> Result<Progress> {
+    let incoming = match (slot.take_if(|(transfer, _)| *transfer == header.transfer), order) {
+        (Some((_, Incoming::Fetched(Fetched(view, _)))), Order::Switch) => {
+            Ok(Incoming::Ended(header.install(here, leader, view).await))
+        }
+        (Some((_, Incoming::Files(fetch))), _) => fetch.go_on(here.0).await,
+        (Some((_, incoming)), _) => Ok(incoming),
+        (None, Order::Begin(least)) => {
+            abandon(here, slot.take()).await?;
+            Fetch::begin(here, leader, least).await.map(Incoming::Files)
+        }
+        (None, _) => return Err(unavailable("that transfer was given up")),
+    };
+    let incoming = incoming.unwrap_or_else(|error| {
+        tracing::warn!(%error, "the ledger's files cannot be fetched, so its leader sends the records");
+        Incoming::Unfetched
+    });
+    match &slot.insert((header.transfer, incoming)).1 {
+        Incoming::Files(_) => Ok(Progress::Fetching),
+        Incoming::Fetched(Fetched(view, position)) => Ok(view
+            .head
+            .applied
+            .map_or(Progress::Failed, |last| Progress::Fetched(last, *position))),
+        Incoming::Ended(vote) => vote.clone().map(Progress::Ended),
+        Incoming::Pages(_) | Incoming::Unfetched => Ok(Progress::Failed),
+    }
+}
+
 impl Fetch {
     async fn begin(
         (node, incarnation): (&Node, &Incarnation),
@@ -210,7 +230,7 @@ impl Fetch {
         let mut failure = unavailable("nobody lends them");
         for lender in Vec::from_iter(near.map(|it| it.id).find(is_fit).into_iter().chain([leader]))
         {
-            match cluster.call(lender, Borrow(least), TIMEOUT).await {
+            match borrow(node, lender, least).await {
                 Ok((loan, position)) => {
                     let download = Download::new(incarnation.replica.clone(), loan)?;
                     return Ok(Self { lender, position, download, began });
@@ -240,12 +260,29 @@ impl Fetch {
     }
 }
 
-async fn read(node: &Node, lender: NodeId, loan: u64, chunk: Chunk) -> Result<Bytes> {
-    let mut tries = 1;
+/// A lender first makes a checkpoint, which takes as long as its state is large. So it is asked again while the
+/// earlier calls stay open, and is awaited for as long as it says that it is at work.
+async fn borrow(node: &Node, lender: NodeId, least: LogId) -> Result<(Loan, LogPosition)> {
+    let (mut calls, mut asking) = (FuturesUnordered::new(), interval(TIMEOUT / 3));
+    let (began, mut heard) = (Instant::now(), Instant::now());
+    asking.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        match node.cluster.call(lender, Read(loan, Some(chunk)), TIMEOUT).await {
-            Err(_) if tries < TRIES => tries += 1,
-            bytes => return bytes,
+        tokio::select! {
+            biased;
+            Some(loan) = calls.next() => match loan {
+                Err(Error { code: Code::Overloaded, .. }) => heard = Instant::now(),
+                loan => return loan,
+            },
+            _ = asking.tick() => {
+                if heard.elapsed() > TIMEOUT - STEP || began.elapsed() > LONGEST_BUSY / 4 {
+                    return Err(unavailable(format!("{lender} does not answer")));
+                }
+                calls.push(node.cluster.call(lender, Borrow(least), LONGEST_BUSY));
+            }
         }
     }
+}
+
+async fn read(node: &Node, lender: NodeId, loan: u64, chunk: Chunk) -> Result<Bytes> {
+    node.cluster.net.insist(lender, &node.cluster.stamp(Read(loan, Some(chunk)))?, TIMEOUT).await
 }

@@ -3,6 +3,9 @@
 //! The leader has it fetch the `files` of a near replica. If it cannot, and beside a node of version 11, the
 //! leader sends its own records in `pages`. Either way the receiver fills a new index beside its old one and
 //! switches at the end, so a crash half way costs only the work.
+//!
+//! No call carries more than a chunk, and none is timed by the work that it sets off. The receiver says that it is
+//! busy meanwhile, and keeps the outcome for an order that is repeated.
 
 mod files;
 mod pages;
@@ -11,7 +14,10 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{NodeId, Result, Version};
-use tokio::sync::{Mutex, RwLock};
+use tokio::{
+    sync::{Mutex, Notify, RwLock},
+    time::timeout,
+};
 
 use super::{
     Incarnation, Vote,
@@ -19,18 +25,27 @@ use super::{
     machine::{Parcel, parcel},
     unavailable,
 };
-use crate::{node::Node, rules::Finding, storage::View};
+use crate::{cluster::Message, node::Node, rules::Finding, storage::View};
 
-/// For each call of a transfer.
+/// The silence after which a call of a transfer is repeated.
 const TIMEOUT: Duration = Duration::from_secs(5);
-const TRIES: usize = 3;
+/// How long an order waits for the work of an earlier one.
+const STEP: Duration = Duration::from_secs(1);
+/// A replica that checks or syncs its files is busy for a while, but one whose disk hangs is given up.
+const LONGEST_BUSY: Duration = Duration::from_secs(600);
+/// What a transfer has left, at its lender or its receiver, is dropped if nobody has asked for it for so long.
+const LONGEST_IDLE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Transfers {
     /// Read-locked by each transfer that is under way.
     sending: RwLock<()>,
     /// With the number of its transfer.
-    incoming: Mutex<Option<(u64, Incoming)>>,
+    incoming: Arc<Mutex<Option<(u64, Incoming)>>>,
+    /// Held while a loan is made.
+    lending: Mutex<()>,
+    /// Rung by each order that this replica gets.
+    ordered: Notify,
 }
 
 impl Transfers {
@@ -40,10 +55,13 @@ impl Transfers {
 }
 
 enum Incoming {
-    /// How many have come, and the view that they fill.
-    Pages(u64, View),
+    Pages(pages::Filling),
     Files(files::Fetch),
     Fetched(files::Fetched),
+    /// The files could not be fetched.
+    Unfetched,
+    /// The receiver's vote after the switch, or why that failed.
+    Ended(Result<Vote>),
 }
 
 /// What each of the leader's messages begins with.
@@ -61,6 +79,7 @@ impl Header {
             return Ok(Some(higher));
         }
         incarnation.may_follow()?;
+        incarnation.transfers.ordered.notify_one();
         incarnation.incarnation_numbers.check(leader, self.ends).map(|()| None)
     }
 
@@ -97,6 +116,34 @@ pub(super) async fn send(node: &Node, to: NodeId, vote: Vote, parcel: Parcel) ->
         return Ok(vote);
     }
     pages::send((node, &incarnation), to, header(), parcel).await
+}
+
+/// A leader's call to the receiver. One that may be down is asked only once, so that the next try has a newer state.
+async fn order<M: Message + Sync>(
+    (node, incarnation): (&Node, &Incarnation),
+    to: NodeId,
+    message: M,
+    has_answered: bool,
+) -> Result<M::Reply> {
+    let (net, request) = (&node.cluster.net, node.cluster.stamp(message)?);
+    match has_answered || incarnation.hears(to) {
+        true => net.insist(to, &request, TIMEOUT).await,
+        false => net.call(to, &request, TIMEOUT).await,
+    }
+}
+
+/// Deletes the files of a transfer that its leader has given up, or that Raft has not installed. They take as much
+/// space as the ledger, and would keep what is erased later.
+pub(super) async fn tidy_up<Never>(node: &Node, incarnation: &Incarnation) -> Never {
+    let Transfers { incoming, ordered, .. } = &incarnation.transfers;
+    loop {
+        ordered.notified().await;
+        while timeout(LONGEST_IDLE, ordered.notified()).await.is_ok() {}
+        let mut slot = incoming.lock().await;
+        if abandon((node, incarnation), slot.take()).await.is_err() {
+            ordered.notify_one();
+        }
+    }
 }
 
 pub(super) fn serve(node: &Arc<Node>) {

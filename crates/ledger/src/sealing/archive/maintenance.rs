@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{TryFutureExt, future::join_all};
+use futures::{StreamExt, TryFutureExt, stream};
 use tallyfold_model::{NodeId, PartitionId, Result, Shard, Snapshot, TableId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,6 +28,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// A shard that is being filled gives way after this long, so that the others get their new epochs.
 const TURN: Duration = Duration::from_secs(2);
+/// Each has a manifest in memory, and a call at one or more nodes.
+const SHARDS_AT_ONCE: usize = 16;
 /// Any replica of the ledger can make a manifest that is not sealed, but the nearest may be behind.
 const LEDGERS_ASKED: usize = 2;
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -44,7 +46,8 @@ impl Archive {
                 self.known.lock().is_untidy |= failure.is_some();
             }
             let shards = Vec::from_iter(self.known.lock().shard_archives.keys().copied());
-            let gained = join_all(shards.into_iter().map(|shard| self.complete(shard))).await;
+            let turns = stream::iter(shards).map(|shard| self.complete(shard));
+            let gained: Vec<_> = turns.buffer_unordered(SHARDS_AT_ONCE).collect().await;
             let is_whole =
                 self.known.lock().shard_archives.values().all(|it| it.lacking.is_empty());
             if is_whole {

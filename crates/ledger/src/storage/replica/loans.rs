@@ -1,6 +1,6 @@
 //! Lends the files of a checkpoint to another replica, and takes in those that another lends. Every call may block.
 //!
-//! They are the index and the runs of its directories, so the borrower has nothing to sort, compact or rebuild.
+//! They are the head, the index and the runs of its directories, so the borrower has nothing to sort, compact or rebuild.
 
 use std::{
     collections::BTreeSet,
@@ -13,17 +13,20 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::File;
-use tallyfold_model::{Error, Result};
+use tallyfold_model::{Error, Result, Version};
 
 use super::{Head, RUNS_SUFFIX, Replica, View};
-use crate::storage::index::IndexFiles;
+use crate::storage::{frame, index::IndexFiles};
 
 const CHUNK_BYTES: u64 = 1 << 20;
+/// The name of the head among a loan's files.
+const HEAD: &str = "-head";
 
 /// What a borrower is told.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Loan {
     pub id: u64,
+    /// From version 13 on this is empty and the head is one of the files, since nothing bounds its size.
     head: Head,
     /// What follows the index's path in that of each file, and its length.
     files: Vec<(String, u64)>,
@@ -89,11 +92,17 @@ impl Replica {
                 files.push((name, Contents::Open(file.clone()), file.size()?));
             }
         }
+        let mut head = view.head.clone();
+        if head.state.membership.version.has(Version::V13) {
+            let file = self.host.open(&self.head_paths()[0])?;
+            files.push((HEAD.into(), Contents::Open(file.clone()), file.size()?));
+            head = Head::default();
+        }
         let each = files.into_iter().map(|(name, it, length)| ((name, length), (it, length)));
         let (id, (listed, files)) = (self.host.random(), each.unzip());
         let lent = Lent { files, _index: index, was_read: false.into() };
         self.lent.lock().insert(id, Arc::new(lent));
-        Ok(Loan { id, head: view.head.clone(), files: listed })
+        Ok(Loan { id, head, files: listed })
     }
 
     pub(crate) fn read_lent(&self, loan: u64, chunk: Chunk) -> Result<Bytes> {
@@ -176,7 +185,13 @@ impl Download {
     }
 
     /// The view that the files make, once all have been written. It reads them all, and fails if any is damaged.
-    pub fn open(self) -> Result<View> {
+    pub fn open(mut self) -> Result<View> {
+        if self.loan.files.iter().any(|(name, _)| name == HEAD) {
+            let (host, path) = (&self.replica.host, self.path_of(HEAD));
+            let saved: Option<(u64, Head)> = frame::load(host, &path)?;
+            (_, self.loan.head) = saved.ok_or_else(|| Error::corrupt("a lent head is damaged"))?;
+            host.remove(&path)?;
+        }
         let paths = Vec::from_iter(self.loan.files.iter().map(|(name, _)| self.path_of(name)));
         let folders = paths.iter().filter_map(|path| Some(path.rsplit_once('/')?.0));
         BTreeSet::from_iter(folders)
