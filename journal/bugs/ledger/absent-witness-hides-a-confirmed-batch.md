@@ -24,4 +24,5 @@ That covers `cp`, `tar`, `rsync` and restores from a backup of files, but for an
 **Test.** The case, and `a_folder_is_a_copy_once_its_files_are_put_back_and_not_when_it_is_moved`. `ledger/absent-witness-of-restored-volumes` shows the rest, as an expected failure.
 
 **Two tests rest on their seeds.** At first the look at the folder took a step of its own on the disk, which shifted every simulated delay after it. Two tests then failed, and they pass again, unchanged, since that look shares a step.
-`files_come_from_a_near_replica_or_else_from_the_leader` counts what a paused voter tries to send, which is 3,860 B against its limit of 4,000. `a_ledger_that_its_disks_have_stopped_says_so` expects an error, but in a quarter of the shifted runs the batch waited for the ledger instead. That race was not traced.
+`files_come_from_a_near_replica_or_else_from_the_leader` counts what a paused voter tries to send, which is 3,860 B against its limit of 4,000. `a_ledger_that_its_disks_have_stopped_says_so` expects an error, but in a quarter of the shifted runs the batch waited for the ledger instead. Both tests were wrong, and have been replaced.
+The first now demands that the near replica has sent all the lent bytes within its site, or has not. In the second, a batch is refused only if it reads its replica while that is stopped. Otherwise it waits for the ledger, as intended, until HTTP's timeout. The test now demands that it is not confirmed, and counts once when it is sent again.

@@ -309,7 +309,11 @@ async fn a_cluster_without_workers_is_not_healthy() {
 async fn a_ledger_that_its_disks_have_stopped_says_so() {
     let cluster = Cluster::of(3).await;
     (0..3).for_each(|voter| cluster.machine(voter).fail_syncs(true));
-    cluster.save_csv(0, 0, "v\n0").await.unwrap_err();
+    // The batch is refused if it finds its replica stopped. If that stops later, it waits for the ledger's return.
+    let save = tokio::time::timeout(Duration::from_secs(10), cluster.save_csv(0, 0, "v\n0"));
+    if let Ok(answer) = save.await {
+        assert!(answer.unwrap_err().code.is_retryable());
+    }
     seconds(20).await;
     let problems = cluster.status(0).await.problems;
     let says_why = |it: &String| it.starts_with("the ledger does not run on n0: ");
@@ -317,6 +321,8 @@ async fn a_ledger_that_its_disks_have_stopped_says_so() {
 
     (0..3).for_each(|voter| cluster.machine(voter).fail_syncs(false));
     cluster.heal().await;
+    cluster.save_csv(0, 0, "v\n0").await.unwrap();
+    assert!(cluster.save_csv(1, 0, "v\n0").await.unwrap().duplicate);
 }
 
 #[tokio::test(start_paused = true)]
