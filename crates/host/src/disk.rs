@@ -33,8 +33,8 @@ pub trait Disk: Send + Sync + 'static {
     fn free_bytes(&self) -> Result<u64>;
     /// Keeps space for some files: to all others the disk is full when only that is left. Other
     /// programs do not heed this, so it should be called from time to time, and after a write has
-    /// failed.
-    fn reserve(&self, reserve: Reserve);
+    /// failed. It says whether some of that space is safe from them, or could be made so.
+    fn reserve(&self, reserve: Reserve) -> bool;
 
     /// How many files and connections the process may have open at once.
     fn most_open_files(&self) -> usize;

@@ -301,8 +301,8 @@ impl Disk for LocalMachine {
         self.space.free_bytes()
     }
 
-    fn reserve(&self, reserve: Reserve) {
-        self.space.keep(reserve);
+    fn reserve(&self, reserve: Reserve) -> bool {
+        self.space.keep(reserve)
     }
 }
 

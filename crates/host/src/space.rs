@@ -49,15 +49,16 @@ impl DiskSpace {
         Ok(())
     }
 
-    pub fn keep(&self, reserve: Reserve) {
+    pub fn keep(&self, reserve: Reserve) -> bool {
         *self.reserve.lock() = reserve;
-        let Ok(free) = self.free_on_volume() else { return };
+        let Ok(free) = self.free_on_volume() else { return true };
         let mut ballast = self.ballast.lock();
         if free < reserve.bytes / 4 {
             *ballast = None;
         } else if ballast.is_none() && reserve.bytes > 0 && free / 2 > reserve.bytes {
             *ballast = self.take_up(reserve.bytes / 2).ok();
         }
+        ballast.is_some() || free / 2 > reserve.bytes
     }
 
     #[allow(unsafe_code)]

@@ -42,6 +42,10 @@ pub(crate) struct Node {
     pub wall_time: crate::wall_time::WallTime,
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
+    /// Those whose disks lack the ledger's reserve, and when that was noted.
+    pub without_reserve: Mutex<(BTreeSet<NodeId>, Option<tokio::time::Instant>)>,
+    /// Whether this node's disk did at the last look.
+    pub lacks_reserve: AtomicBool,
     /// A place for each key whose owners it is changing.
     pub keys_in_flight: Gauge,
     /// How many of a gateway's [probes](crate::isolation) in a row have reached no majority.
@@ -106,6 +110,8 @@ impl Node {
             peer_reports: PeerReports::default(),
             wall_time: Default::default(),
             sound_members: Mutex::default(),
+            without_reserve: Mutex::default(),
+            lacks_reserve: AtomicBool::new(false),
             keys_in_flight: crate::directory::window_of_keys(),
             isolation: Mutex::default(),
             left_off: Mutex::default(),
@@ -272,14 +278,18 @@ impl Node {
         Command::Once { nonce: self.host.random(), basis: Snapshot(u64::MAX), change }
     }
 
+    /// The space that a replica keeps on its disk, if any.
+    pub fn reserve_bytes(&self) -> Option<u64> {
+        Some(
+            self.config.reserved_bytes? + 2 * self.view().map_or(0, |view| view.index.size_bytes()),
+        )
+    }
+
     /// Keeps space on the disk for the ledger, without which nothing could free any.
     pub async fn reserve_space(&self) {
-        let Some(least_bytes) = self.config.reserved_bytes else { return };
-        let bytes = least_bytes + 2 * self.view().map_or(0, |view| view.index.size_bytes());
-        let disk = self.host.clone();
-        self.host
-            .io(move || disk.reserve(Reserve { paths: &["ledger/", "witness/"], bytes }))
-            .await;
+        let (Some(bytes), disk) = (self.reserve_bytes(), self.host.clone()) else { return };
+        let keep = move || disk.reserve(Reserve { paths: &["ledger/", "witness/"], bytes });
+        self.lacks_reserve.store(!self.host.io(keep).await, Relaxed);
     }
 
     pub async fn reached(&self, snapshot: Snapshot) {

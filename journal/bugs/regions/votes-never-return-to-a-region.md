@@ -8,6 +8,7 @@ broken promise · one fault · P44, P46
 
 **Cause.** crates/ledger/src/rules/voter_set.rs:180 ranks a present voter before any other, so the region only breaks ties. No shape limits a region's votes, and `are_settled` makes the same choice.
 
-**Fix.** It is open. This has been proposed: With three regions or more, give each shape a limit for regions as for sites, so that none has half the votes. Let `healthy` demand that.
+**Fix.** Where three regions have workers or voters, shapes with at most two votes in a region come first, and `healthy` goes by the same choice. A dead region keeps one vote of five. Regions of gateways alone do not count.
+It waits for version 13, since a gateway of the release before would call such voters unsettled. In a cluster that has grown from one region, commits then cross regions, as they do in one that was founded so. The main job has one region.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `no_region_keeps_half_the_votes_once_there_are_three` among the ledger's unit tests.

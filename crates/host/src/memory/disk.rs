@@ -124,8 +124,11 @@ impl Disk for MemoryMachine {
         Ok(state.capacity_bytes.map_or(UNBOUNDED_BYTES, free))
     }
 
-    fn reserve(&self, reserve: Reserve) {
-        self.state.lock().reserve = reserve;
+    fn reserve(&self, reserve: Reserve) -> bool {
+        let mut state = self.state.lock();
+        state.reserve = reserve;
+        let free = |all: u64| all.saturating_sub(state.volume.used_bytes());
+        state.capacity_bytes.is_none_or(|all| free(all) >= reserve.bytes / 2)
     }
 }
 

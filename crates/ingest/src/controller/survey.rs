@@ -93,6 +93,9 @@ pub struct LedgerReport {
     pub is_caught_up: bool,
     pub is_isolated: bool,
     pub scheduling_lag: Duration,
+    /// It is false before version 13.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    pub lacks_reserve: bool,
 }
 
 impl LedgerReport {
@@ -101,6 +104,7 @@ impl LedgerReport {
             is_caught_up: ledger.is_caught_up(),
             is_isolated: ledger.is_isolated(),
             scheduling_lag: ledger.scheduling_lag(),
+            lacks_reserve: false,
         }
     }
 
@@ -108,7 +112,11 @@ impl LedgerReport {
     pub async fn through(ledger: Ledger, snapshot: Snapshot) -> Result<Self> {
         let is_level = timeout(Probe::GRACE, ledger.reached(snapshot)).await.is_ok();
         let report = Self::of(&ledger);
-        Ok(Self { is_caught_up: report.is_caught_up && is_level, ..report })
+        Ok(Self {
+            is_caught_up: report.is_caught_up && is_level,
+            lacks_reserve: ledger.lacks_reserve(),
+            ..report
+        })
     }
 }
 
@@ -141,6 +149,8 @@ pub struct Answer {
     pub files_quarantined: u64,
     pub fitness: Fitness,
     pub is_ledger_behind: bool,
+    /// Whether its replica of the ledger lacks its reserve, if it keeps one.
+    pub lacks_reserve: Option<bool>,
     pub is_adrift: bool,
     pub scheduling_lag: Duration,
     pub free_kib: Option<u64>,
@@ -203,6 +213,11 @@ impl Survey {
             answers.into_iter().filter_map(|(node, it)| Some((node, it?))).collect();
         let sound = answers.iter().filter(|(_, answer)| !answer.is_disk_failing);
         ledger.note_sound_members(sound.map(|(&node, _)| node).collect());
+        let is_small = |kib: u64| !ledger.could_keep_reserve(kib.saturating_mul(1024));
+        let lacks_reserve =
+            |it: &Answer| it.lacks_reserve.unwrap_or(it.free_kib.is_some_and(is_small));
+        let without_reserve = answers.iter().filter(|(_, answer)| lacks_reserve(answer));
+        ledger.note_members_without_reserve(without_reserve.map(|(&node, _)| node).collect());
         Self { layout, rows, answers, are_voters_settled: ledger.are_voters_settled() }
     }
 
@@ -355,6 +370,7 @@ async fn ask(
         is_disk_failing: report.as_ref().is_some_and(|report| report.is_disk_failing),
         files_quarantined: report.as_ref().map_or(0, |report| report.files_quarantined),
         is_adrift: report.as_ref().is_some_and(|report| report.is_adrift),
+        lacks_reserve: replica.map(|it| it.lacks_reserve),
         is_ledger_behind: replica.is_some_and(|it| !it.is_caught_up),
         scheduling_lag: replica
             .map(|it| it.scheduling_lag)

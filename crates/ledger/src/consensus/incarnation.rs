@@ -45,7 +45,7 @@ use crate::{
     Config,
     cluster::ClusterId,
     node::Node,
-    rules::{Command, Health, LogPosition, TimelineId, choose_voters},
+    rules::{Command, Health, LogPosition, Precautions, TimelineId, choose_voters},
     storage::{Head, Log, Replica, Salvage},
 };
 
@@ -185,7 +185,8 @@ impl Incarnation {
 /// catch up like any replica that has lost its disk.
 pub(crate) async fn found(node: &Node, cluster: ClusterId, layout: Layout) -> Result<()> {
     let me = node.config.me.id;
-    let voters = choose_voters(&layout, &[me].into(), |_| Health::Current);
+    let precautions = Precautions { spreads_over_regions: true, ..Precautions::default() };
+    let voters = choose_voters(&layout, &[me].into(), &precautions, |_| Health::Current);
     let mut replicas = layout.members.clone();
     replicas.retain(|_, member| member.roles.keeps_ledger());
     let membership = openraft::Membership::new(vec![voters], replicas).map_err(unavailable)?;

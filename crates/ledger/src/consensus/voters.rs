@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     node::Node,
-    rules::{Command, Health, choose_voters, workers_to_promote},
+    rules::{Command, Health, Precautions, choose_voters, workers_to_promote},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -87,11 +87,13 @@ async fn take_step(
 ) -> Result<()> {
     let voters = metrics.membership_config.voter_ids().collect();
     let health = |member| health(node, layout, (metrics, &voters), member, leading_since);
-    if let Some(change) = next_change(layout, metrics, health) {
+    let precautions = node.precautions_since(leading_since);
+    if let Some(change) = next_change(layout, metrics, precautions.as_ref(), health) {
         tracing::info!(%change, "changing the ledger's replicas");
         return make(incarnation, metrics, change).await;
     }
-    let workers = workers_to_promote(layout, &voters, health);
+    let Some(precautions) = precautions else { return Ok(()) };
+    let workers = workers_to_promote(layout, &voters, &precautions, health);
     if !workers.is_empty() {
         node.submit(workers.iter().copied().map(Command::Promote).collect()).await?;
         tracing::info!(?workers, "promoted workers, so that they can vote");
@@ -179,6 +181,7 @@ fn health(
 fn next_change(
     layout: &Layout,
     metrics: &RaftMetrics<Types>,
+    precautions: Option<&Precautions>,
     health: impl Fn(NodeId) -> Health,
 ) -> Option<ChangeMembers<NodeId, Member>> {
     let membership = metrics.membership_config.membership();
@@ -193,7 +196,7 @@ fn next_change(
     if !unknown.is_empty() {
         return Some(ChangeMembers::SetNodes(unknown));
     }
-    let chosen = choose_voters(layout, voters, health);
+    let chosen = choose_voters(layout, voters, precautions?, health);
     if chosen != *voters {
         return Some(ChangeMembers::ReplaceAllVoters(chosen));
     }

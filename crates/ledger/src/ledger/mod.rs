@@ -263,7 +263,12 @@ impl Ledger {
     pub fn are_voters_settled(&self) -> bool {
         let (voters, sound) = (self.voters(), self.0.sound_members.lock().clone());
         self.committed_voters().is_some_and(|committed| committed == [voters.clone()])
-            && are_settled(&self.layout(), &voters.into_iter().collect(), |it| sound.contains(&it))
+            && are_settled(
+                &self.layout(),
+                &voters.into_iter().collect(),
+                &self.0.precautions(),
+                |it| sound.contains(&it),
+            )
     }
 
     /// One list, or two while a change is half made.

@@ -111,4 +111,4 @@ pub use tokens::{TokenChange, Tokens};
 pub use transaction::Transaction;
 pub use used_identities::CUTS;
 pub use versions::ClusterVersion;
-pub(crate) use voter_set::{Health, are_settled, choose_voters, workers_to_promote};
+pub(crate) use voter_set::{Health, Precautions, are_settled, choose_voters, workers_to_promote};

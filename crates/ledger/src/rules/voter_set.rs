@@ -4,6 +4,9 @@
 //!
 //! | voters | at most in one site | survives |
 //! | --- | --- | --- |
+//! | 6 or 5, at most two in a region | 2 | any two voters, or a region |
+//! | 3, each in another region | 1 | a region |
+//! | 4, and one that is dead, at most two in a region | 1 | one more voter; or another region, once the dead one has returned |
 //! | 6 or 5 | 2 | any two voters, or a site |
 //! | 3 | 1 | a site |
 //! | 4, and one that is dead | 2 | one more voter; or another site, once the dead one has returned |
@@ -13,6 +16,9 @@
 //! Four never vote, since every quorum of four contains one of any three. A dead voter keeps its vote
 //! only as the fifth: a voter that restarts must hear from half of all, and beside two or three
 //! living ones the dead would be needed for that.
+//!
+//! The ledger stops on a full disk unless it has its reserve there. So a member without one votes only if the
+//! others can fill no shape that survives as much.
 //!
 //! A plain worker keeps no replica of the ledger. Where a shape needs it, it is first
 //! [promoted](workers_to_promote), and gets its vote when its new replica has caught up.
@@ -25,7 +31,7 @@ use tallyfold_model::{Layout, Member, NodeId};
 const VOTERS_PER_SITE: usize = 2;
 /// With fewer, the loss of one voter's disk stops the cluster for good.
 pub(super) const FEWEST_SAFE_VOTERS: usize = 3;
-/// With fewer sites, one of them has half the voters wherever those are.
+/// With fewer sites, or regions, one of them has half the voters wherever those are.
 const FEWEST_SAFE_SITES: usize = 3;
 
 /// What the leader sees of a member.
@@ -39,34 +45,50 @@ pub(crate) enum Health {
     Dead,
 }
 
+/// What a choice goes by besides the layout and health. Before version 13 it is nothing, since every gateway
+/// judges whether the voters are settled.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Precautions {
+    pub spreads_over_regions: bool,
+    /// The members whose disks lack the ledger's reserve.
+    pub without_reserve: BTreeSet<NodeId>,
+}
+
 /// How many vote, and how they are spread.
 struct Shape {
     living: usize,
     dead: usize,
     most_in_a_site: usize,
+    most_in_a_region: usize,
 }
 
-/// The best first.
-const SHAPES: [Shape; 10] = [
-    Shape { living: 6, dead: 0, most_in_a_site: VOTERS_PER_SITE },
-    Shape { living: 5, dead: 0, most_in_a_site: VOTERS_PER_SITE },
-    Shape { living: 3, dead: 0, most_in_a_site: 1 },
-    Shape { living: 4, dead: 1, most_in_a_site: VOTERS_PER_SITE },
-    Shape { living: 6, dead: 0, most_in_a_site: usize::MAX },
-    Shape { living: 5, dead: 0, most_in_a_site: usize::MAX },
-    Shape { living: 4, dead: 1, most_in_a_site: usize::MAX },
-    Shape { living: 3, dead: 0, most_in_a_site: usize::MAX },
-    Shape { living: 2, dead: 0, most_in_a_site: usize::MAX },
-    Shape { living: 1, dead: 0, most_in_a_site: usize::MAX },
-];
+const fn shape(
+    living: usize,
+    dead: usize,
+    most_in_a_site: usize,
+    most_in_a_region: usize,
+) -> Shape {
+    Shape { living, dead, most_in_a_site, most_in_a_region }
+}
+
+const ALL: usize = usize::MAX;
+/// Each list has the best first.
+const OVER_REGIONS: &[Shape] =
+    &[shape(6, 0, 2, 2), shape(5, 0, 2, 2), shape(3, 0, 1, 1), shape(4, 1, 1, 2)];
+const OVER_SITES: &[Shape] =
+    &[shape(6, 0, 2, ALL), shape(5, 0, 2, ALL), shape(3, 0, 1, ALL), shape(4, 1, 2, ALL)];
+const ANYWHERE: &[Shape] =
+    &[shape(6, 0, ALL, ALL), shape(5, 0, ALL, ALL), shape(4, 1, ALL, ALL), shape(3, 0, ALL, ALL)];
+const TOO_FEW: &[Shape] = &[shape(2, 0, ALL, ALL), shape(1, 0, ALL, ALL)];
 
 /// Who should vote next, given who does now.
 pub(crate) fn choose_voters(
     layout: &Layout,
     now: &BTreeSet<NodeId>,
+    precautions: &Precautions,
     health: impl Fn(NodeId) -> Health,
 ) -> BTreeSet<NodeId> {
-    let choice = Choice { layout, now, health: &health };
+    let choice = Choice { layout, now, precautions, health: &health };
     let next =
         choice.best(|spare| spare.roles.keeps_ledger() && health(spare.id) == Health::Current);
 
@@ -86,9 +108,10 @@ pub(crate) fn choose_voters(
 pub(crate) fn workers_to_promote(
     layout: &Layout,
     now: &BTreeSet<NodeId>,
+    precautions: &Precautions,
     health: impl Fn(NodeId) -> Health,
 ) -> BTreeSet<NodeId> {
-    let mut goal = Choice { layout, now, health: &health }.goal();
+    let mut goal = Choice { layout, now, precautions, health: &health }.goal();
     goal.retain(|voter| !layout.members[voter].roles.keeps_ledger());
     goal
 }
@@ -97,11 +120,12 @@ pub(crate) fn workers_to_promote(
 pub(crate) fn are_settled(
     layout: &Layout,
     now: &BTreeSet<NodeId>,
+    precautions: &Precautions,
     could_vote: impl Fn(NodeId) -> bool,
 ) -> bool {
     let is_alive = |node| now.contains(&node) || could_vote(node);
     let health = |node| if is_alive(node) { Health::Lagging } else { Health::Dead };
-    let choice = Choice { layout, now, health: &health };
+    let choice = Choice { layout, now, precautions, health: &health };
     let replicas = choice.staying().filter(|member| member.roles.keeps_ledger()).count();
     now.len() >= choice.most_voters().min(replicas).min(FEWEST_SAFE_VOTERS) && choice.goal() == *now
 }
@@ -110,6 +134,7 @@ pub(crate) fn are_settled(
 struct Choice<'a> {
     layout: &'a Layout,
     now: &'a BTreeSet<NodeId>,
+    precautions: &'a Precautions,
     health: &'a dyn Fn(NodeId) -> Health,
 }
 
@@ -142,11 +167,34 @@ impl Choice<'_> {
     /// Fills the first shape that it can, from the voters and from those others that are ready.
     fn best(&self, is_ready: impl Fn(&Member) -> bool) -> BTreeSet<NodeId> {
         let candidates = self.staying().filter(|it| self.now.contains(&it.id) || is_ready(it));
+        let candidates = candidates.filter(|it| it.roles.keeps_ledger() || self.has_reserve(it));
         let (dead, living): (Vec<_>, Vec<_>) =
             candidates.partition(|it| (self.health)(it.id) == Health::Dead);
+        let with_reserve = Vec::from_iter(living.iter().copied().filter(|it| self.has_reserve(it)));
         let most_voters = self.most_voters();
-        let mut shapes = SHAPES.iter().filter(|shape| shape.living + shape.dead <= most_voters);
-        shapes.find_map(|shape| self.fill(shape, &living, &dead)).unwrap_or_default()
+        let first_of = |shapes: &[Shape], living: &[&Member]| {
+            let mut shapes = shapes.iter().filter(|shape| shape.living + shape.dead <= most_voters);
+            shapes.find_map(|shape| self.fill(shape, living, &dead))
+        };
+        let lists = self.has_regions_to_spare().then_some(OVER_REGIONS).into_iter();
+        lists
+            .chain([OVER_SITES, ANYWHERE])
+            .find_map(|shapes| {
+                first_of(shapes, &with_reserve).or_else(|| first_of(shapes, &living))
+            })
+            .or_else(|| first_of(TOO_FEW, &living))
+            .unwrap_or_default()
+    }
+
+    fn has_reserve(&self, member: &Member) -> bool {
+        !self.precautions.without_reserve.contains(&member.id)
+    }
+
+    /// A region with nothing but gateways does not count, or a far office would slow down every commit.
+    fn has_regions_to_spare(&self) -> bool {
+        let members = self.staying().filter(|it| it.roles.worker || it.roles.ledger);
+        let regions = BTreeSet::from_iter(members.map(|it| self.layout.regions.of(&it.site)));
+        self.precautions.spreads_over_regions && regions.len() >= FEWEST_SAFE_SITES
     }
 
     fn fill(
@@ -169,6 +217,7 @@ impl Choice<'_> {
             let fits = |member: &&Member| {
                 voters.iter().all(|voter| voter.id != member.id)
                     && neighbours(member) < shape.most_in_a_site
+                    && in_region(member) < shape.most_in_a_region
                     && (member.roles.keeps_ledger() || is_worth_promoting(member))
             };
             // A vote stays where it is, or else goes where the operator has asked for one.
@@ -177,7 +226,14 @@ impl Choice<'_> {
                 let is_lagging = (self.health)(id) == Health::Lagging;
                 let is_new = !self.now.contains(&id);
                 let crowding = (neighbours(member), in_region(member));
-                (is_new, !roles.ledger, !roles.keeps_ledger(), crowding, is_lagging)
+                (
+                    !self.has_reserve(member),
+                    is_new,
+                    !roles.ledger,
+                    !roles.keeps_ledger(),
+                    crowding,
+                    is_lagging,
+                )
             };
             let candidates = if voters.len() < shape.living { living } else { dead };
             let next = candidates.iter().copied().filter(fits).min_by_key(rank)?;

@@ -79,8 +79,9 @@ impl Sites {
         };
         let layout = self.layout(world);
         let next = World {
-            voters: choose_voters(&layout, &world.voters, health),
-            replicas: &world.replicas | &workers_to_promote(&layout, &world.voters, health),
+            voters: choose_voters(&layout, &world.voters, &Default::default(), health),
+            replicas: &world.replicas
+                | &workers_to_promote(&layout, &world.voters, &Default::default(), health),
             ..world.clone()
         };
         Some(next).filter(|next| next != world && is_majority(world, &self.up(world)))
@@ -191,7 +192,9 @@ impl Model for Sites {
             Property::always("the status agrees with the leader", |sites: &Self, world: &World| {
                 let up = sites.up(world);
                 let is_settled =
-                    are_settled(&sites.layout(world), &world.voters, |it| up.contains(&it));
+                    are_settled(&sites.layout(world), &world.voters, &Default::default(), |it| {
+                        up.contains(&it)
+                    });
                 let can_tell = world.lagging.is_none() && is_majority(world, &up) && up.len() >= 3;
                 // A dead voter is a problem of its own, whatever the leader is about to do about it.
                 let has_a_dead_voter = !world.voters.is_subset(&up);

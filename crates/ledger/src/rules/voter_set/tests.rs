@@ -11,7 +11,9 @@ fn a_dead_voter_s_vote_stays_in_its_site() {
     let choose = |dead: &[u32]| {
         let health = |id: NodeId| if dead.contains(&id.0) { Health::Dead } else { Health::Current };
         Vec::from_iter(
-            choose_voters(&layout, &(0..6).map(NodeId).collect(), health).iter().map(|id| id.0),
+            choose_voters(&layout, &(0..6).map(NodeId).collect(), &Default::default(), health)
+                .iter()
+                .map(|id| id.0),
         )
     };
     assert_eq!(choose(&[0, 3, 6]), [0, 1, 2, 4, 5]);
@@ -24,7 +26,9 @@ fn four_voters_become_three_and_stay_so() {
     let choose = |now: &[u32], ailing: u32, ailment: Health| {
         let health = |id: NodeId| if id.0 == ailing { ailment } else { Health::Current };
         let now = now.iter().copied().map(NodeId).collect();
-        Vec::from_iter(choose_voters(&layout, &now, health).iter().map(|id| id.0))
+        Vec::from_iter(
+            choose_voters(&layout, &now, &Default::default(), health).iter().map(|id| id.0),
+        )
     };
     assert_eq!(choose(&[0, 1, 2, 3], 0, Health::Lagging), [1, 2, 3]);
     assert_eq!(choose(&[1, 2, 3], 3, Health::Lagging), [1, 2, 3]);
@@ -42,8 +46,17 @@ fn voting(members: &[Member], now: &[u32], lagging: &[u32]) -> Vec<u32> {
     let layout = founding_layout(members, Default::default()).unwrap();
     let health =
         |id: NodeId| if lagging.contains(&id.0) { Health::Lagging } else { Health::Current };
-    let voters = choose_voters(&layout, &now.iter().copied().map(NodeId).collect(), health);
-    assert_eq!(choose_voters(&layout, &voters, health), voters, "the seats do not settle");
+    let voters = choose_voters(
+        &layout,
+        &now.iter().copied().map(NodeId).collect(),
+        &Default::default(),
+        health,
+    );
+    assert_eq!(
+        choose_voters(&layout, &voters, &Default::default(), health),
+        voters,
+        "the seats do not settle"
+    );
     voters.iter().map(|id| id.0).collect()
 }
 
@@ -86,7 +99,7 @@ fn promoted(nodes: u32, sites: u32, dead: &[u32]) -> Vec<u32> {
     let health = |id: NodeId| if dead.contains(&id.0) { Health::Dead } else { Health::Lagging };
     let (layout, now) =
         (founding_layout(&founders, Default::default()).unwrap(), (0..3).map(NodeId).collect());
-    workers_to_promote(&layout, &now, health).iter().map(|id| id.0).collect()
+    workers_to_promote(&layout, &now, &Default::default(), health).iter().map(|id| id.0).collect()
 }
 
 #[test]
@@ -103,4 +116,45 @@ fn no_worker_is_promoted_that_would_not_vote_or_whose_vote_spares_no_site() {
         assert_eq!(promoted(nodes, sites, &[]), [0; 0]);
         assert_eq!(promoted(nodes, sites, &[2]), [3]);
     }
+}
+
+/// The voters of nine nodes, each in a site of its own, once the leader has nothing left to do.
+fn settled(regions: u32, now: &[u32], dead: &[u32], without_reserve: &[u32]) -> Vec<u32> {
+    let mut layout = founding_layout(&members(9, 9), Default::default()).unwrap();
+    (0..9).for_each(|it| layout.regions.set(&format!("s{it}"), &format!("r{}", it % regions)));
+    layout.members.values_mut().for_each(|it| it.roles.ledger = now.contains(&it.id.0));
+    let ids = |nodes: &[u32]| BTreeSet::from_iter(nodes.iter().copied().map(NodeId));
+    let precautions =
+        Precautions { spreads_over_regions: true, without_reserve: ids(without_reserve) };
+    let health = |id: NodeId| if dead.contains(&id.0) { Health::Dead } else { Health::Current };
+    let mut voters = ids(now);
+    for _ in 0..3 {
+        for worker in workers_to_promote(&layout, &voters, &precautions, health) {
+            assert!(!without_reserve.contains(&worker.0));
+            layout.members.get_mut(&worker).unwrap().roles.ledger = true;
+        }
+        voters = choose_voters(&layout, &voters, &precautions, health);
+    }
+    assert_eq!(choose_voters(&layout, &voters, &precautions, health), voters);
+    let is_settled =
+        |voters| are_settled(&layout, voters, &precautions, |it| !dead.contains(&it.0));
+    let before = ids(now);
+    assert!(!dead.is_empty() || is_settled(&voters) && is_settled(&before) == (before == voters));
+    voters.iter().map(|id| id.0).collect()
+}
+
+#[test]
+fn no_region_keeps_half_the_votes_once_there_are_three() {
+    assert_eq!(settled(3, &[0, 1, 3, 4, 6, 7], &[], &[]), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(settled(3, &[0, 1, 2, 3, 4, 5], &[2, 5, 8], &[]), [0, 1, 2, 3, 4]);
+    assert_eq!(settled(3, &[0, 3, 6], &[], &[]), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(settled(2, &[0, 1, 2, 3, 4, 6], &[], &[]), [0, 1, 2, 3, 4, 6]);
+}
+
+#[test]
+fn a_member_without_its_reserve_votes_only_if_the_others_are_too_few() {
+    let six = [0, 1, 2, 3, 4, 5];
+    assert_eq!(settled(1, &six, &[], &[0, 6]), [1, 2, 3, 4, 5, 7]);
+    assert_eq!(settled(1, &six, &[], &[0, 1, 2, 6, 7, 8]), [3, 4, 5]);
+    assert_eq!(settled(1, &six, &[], &[0, 1, 2, 3, 4, 5, 6, 7, 8]), six);
 }
