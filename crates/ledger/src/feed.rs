@@ -58,6 +58,8 @@ const PAGE_BYTES: usize = 256 << 10;
 const RECENT_SNAPSHOTS: u64 = 64;
 /// The epochs of one shard in a page, at about 70 bytes each.
 const PAGE_EPOCHS: usize = 512;
+/// Those of all shards together, but each gets one.
+const ALL_PAGE_EPOCHS: usize = 32 * PAGE_EPOCHS;
 /// After 40 ms a packet would leave anyway, to acknowledge the page. A page's lingering is how much
 /// later a replica may learn that it has missed a copy.
 const LINGER: Linger =
@@ -373,10 +375,10 @@ fn unlisted(view: &View, held: &Held, follow: &Follow) -> impl Iterator<Item = (
     spans.filter(|(_, span)| !span.is_empty())
 }
 
-fn epochs(view: &View, shard: Shard, mut span: Span) -> Result<Epochs> {
-    let epochs = view.with_manifests(shard, view.epochs(shard, span)).take(PAGE_EPOCHS + 1);
+fn epochs(view: &View, shard: Shard, mut span: Span, most: usize) -> Result<Epochs> {
+    let epochs = view.with_manifests(shard, view.epochs(shard, span)).take(most + 1);
     let mut epochs: Vec<_> = epochs.collect::<Result<_>>()?;
-    let beyond = epochs.drain(PAGE_EPOCHS.min(epochs.len())..).next();
+    let beyond = epochs.drain(most.min(epochs.len())..).next();
     span.through = beyond.map_or(span.through, |next| next.span.after);
     let sealed = view.head.state.seals.of(shard).sealed;
     Ok(Epochs { shard, span, epochs, sealed, is_cut: beyond.is_some() })
@@ -395,6 +397,8 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<(Page, Exception
     let is_new = |version| Some(version) > follow.seen;
     let removals = BTreeMap::from_iter(new_removals(view, &held, follow));
     let needs_timeline_ids = is_new(state.definitions.catalog.version) || !removals.is_empty();
+    let shards = unlisted(view, &held, follow).count();
+    let most_epochs = (ALL_PAGE_EPOCHS / shards.max(1)).clamp(1, PAGE_EPOCHS);
     let page = Page {
         through,
         log_position: state.timeline_ids.newest(),
@@ -416,7 +420,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<(Page, Exception
         digests: follow.knows_digests.then(|| known_digests::leave_out(&mut all_news)).flatten(),
         news: all_news,
         epochs: unlisted(view, &held, follow)
-            .map(|(shard, span)| epochs(view, shard, span))
+            .map(|(shard, span)| epochs(view, shard, span, most_epochs))
             .collect::<Result<_>>()?,
     };
     let held = Vec::from_iter(held.into_iter().map(|(partition, _)| partition));

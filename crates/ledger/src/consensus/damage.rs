@@ -79,6 +79,7 @@ pub(super) async fn read_disk(
                         && others_have_all(node).await =>
                 {
                     tracing::warn!(%error, "the ledger on disk cannot be read, and will be fetched again");
+                    replica.forget_checkpoint();
                     Default::default()
                 }
                 outcome => outcome?,

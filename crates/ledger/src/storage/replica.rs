@@ -185,6 +185,11 @@ impl Replica {
         failure.map_or(Ok(None), Err)
     }
 
+    /// Gives up the checkpoint that was loaded, so that an older view may take its place.
+    pub fn forget_checkpoint(&self) {
+        self.saved.lock().0 = Snapshot::EMPTY;
+    }
+
     /// Mends the index from its second copy before it is loaded, and says whether that has changed it.
     pub fn mend_index(&self) -> Result<bool> {
         let mut has_mended = false;

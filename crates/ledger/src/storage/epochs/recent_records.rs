@@ -36,6 +36,8 @@ pub(super) struct RecentRecords {
     tails: RwLock<BTreeMap<Shard, Tail>>,
     /// The last discard after which the shards of dropped tables have been forgotten.
     last_discard: Mutex<Snapshot>,
+    /// When all tails were last trimmed.
+    swept: Mutex<Snapshot>,
 }
 
 #[derive(Default)]
@@ -56,6 +58,16 @@ impl RecentRecords {
         if replace(&mut *self.last_discard.lock(), state.last_discard) != state.last_discard {
             tails.retain(|&shard, _| state.shards.of(shard).is_some());
         }
+        // A shard that gets no more records would otherwise keep its last ones for good.
+        let (now, mut swept) = (before.head.snapshot(), self.swept.lock());
+        if swept.0 + SNAPSHOTS <= now.0 {
+            *swept = now;
+            for tail in tails.values_mut() {
+                tail.trim(now);
+                tail.records.shrink_to(2 * tail.records.len());
+                tail.entries.shrink_to(2 * tail.entries.len());
+            }
+        }
         for &(shard, Record { ref entry, batches, rows }) in added {
             let empty = || Tail { after: before.head.snapshot(), ..Tail::default() };
             let (snapshot, times) = (entry.snapshot, entry.zone_map.times);
@@ -67,10 +79,14 @@ impl RecentRecords {
 }
 
 impl Tail {
-    /// It keeps one record from before the recent snapshots, which has the totals at the first of them.
     fn push(&mut self, record: RecentRecord) {
         self.records.push_back(record);
-        let is_old = |it: &RecentRecord| it.snapshot.0 + SNAPSHOTS < record.snapshot.0;
+        self.trim(record.snapshot);
+    }
+
+    /// It keeps one record from before the recent snapshots, which has the totals at the first of them.
+    fn trim(&mut self, now: Snapshot) {
+        let is_old = |it: &RecentRecord| it.snapshot.0 + SNAPSHOTS < now.0;
         while self.records.len() > MOST_RECORDS || self.records.get(1).is_some_and(is_old) {
             self.entries.pop_front();
             self.after = self.records.pop_front().map_or(self.after, |it| it.snapshot);
