@@ -50,8 +50,8 @@ pub(crate) struct Node {
     pub keys_in_flight: Gauge,
     /// How many of a gateway's [probes](crate::isolation) in a row have reached no majority.
     pub isolation: Mutex<crate::isolation::Isolation>,
-    /// That of the running incarnation, or of the next.
-    pub lease: Mutex<Duration>,
+    /// The one that its links call for, and that the next incarnation gives to Raft.
+    pub lease: Arc<Mutex<Duration>>,
     /// The lease that its links call for, if it does without that since it only follows.
     pub spared_lease: Mutex<Duration>,
     pub leader: watch::Sender<Option<NodeId>>,
@@ -96,7 +96,7 @@ impl Drop for Living<'_> {
 impl Node {
     pub fn new(config: Config, storage: Storage, cluster: Arc<Cluster>, ticks: Ticks) -> Self {
         Self {
-            lease: Mutex::new(lease::least(&config)),
+            lease: Mutex::new(lease::least(&config)).into(),
             spared_lease: Mutex::default(),
             config,
             storage,

@@ -26,7 +26,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Incarnation, LogId, Vote, is_quorum};
+use super::{Incarnation, LogId, Vote, is_quorum, lease::quickest_answer};
 use crate::{cluster::message, node::Node};
 
 /// A leader is never lost to a silence of fewer heartbeats than this.
@@ -99,7 +99,7 @@ pub(super) fn serve(node: &Arc<Node>) {
         // The voters lose a leader at nearly the same moment, so the answer waits for this one.
         let mut ours = incarnation.detector.lost.subscribe();
         let agrees =
-            timeout(incarnation.lease, ours.wait_for(|ours| *ours == Some(lost))).await.is_ok();
+            timeout(incarnation.lease(), ours.wait_for(|ours| *ours == Some(lost))).await.is_ok();
         // Ballots of one term are ordered by node, so of two equal logs the higher node would win.
         Ok(agrees && (last, candidate) > (incarnation.log.last(), node.config.me.id))
     });
@@ -142,7 +142,7 @@ impl Watch<'_> {
             loop {
                 let _ = self.node.cluster.call(self.leader(), Hold, NO_TIMEOUT).await;
                 closed.notify_one();
-                sleep(self.incarnation.lease).await;
+                sleep(self.incarnation.lease()).await;
             }
         };
         let detect = async {
@@ -192,7 +192,7 @@ impl Watch<'_> {
             tracing::debug!(leader = %self.leader(), ?patience, "the ledger's leader seems lost");
             self.incarnation.detector.lost.send_replace(Some(self.vote));
             loop {
-                tokio::join!(biased; self.seek_to_succeed(), sleep(self.incarnation.lease));
+                tokio::join!(biased; self.seek_to_succeed(), sleep(self.incarnation.lease()));
             }
         };
         tokio::select! {
@@ -208,7 +208,7 @@ impl Watch<'_> {
         let cluster = self.node.cluster.clone();
         let slowest_ping = self.incarnation.detector.slowest_ping.clone();
         let leader = self.leader();
-        let lease = self.incarnation.lease;
+        let lease = self.incarnation.lease();
         let (sender, answer) = oneshot::channel();
         self.node.host.spawn(async move {
             let sent = Instant::now();
@@ -226,19 +226,29 @@ impl Watch<'_> {
         let Self { node, incarnation, vote } = *self;
         let me = node.config.me.id;
         let stored = incarnation.raft.metrics().borrow_watched().membership_config.clone();
-        if stored.voter_ids().all(|voter| voter != me) {
+        if stored.voter_ids().all(|voter| voter != me) || !incarnation.may_campaign() {
             return;
         }
         let ask = |voter| async move {
             let request = AskBacking { lost: vote, last: incarnation.log.last() };
-            (voter, node.cluster.call(voter, request, 2 * incarnation.lease).await)
+            let sent = Instant::now();
+            let backs =
+                node.cluster.call(voter, request, 2 * incarnation.lease()).await == Ok(true);
+            // From so far off it could win, but not lead. The leader may be restarting for just that reason.
+            let is_near = async || {
+                !incarnation.is_too_far(sent.elapsed())
+                    || quickest_answer(node, voter)
+                        .await
+                        .is_some_and(|it| !incarnation.is_too_far(it))
+            };
+            (voter, backs && is_near().await)
         };
         let others = stored.voter_ids().filter(|&voter| voter != me && voter != self.leader());
         let mut answers: FuturesUnordered<_> = others.map(ask).collect();
         let mut backers = BTreeSet::from([me]);
         while !is_quorum(&stored, &backers) {
-            let Some((voter, answer)) = answers.next().await else { return };
-            if answer == Ok(true) {
+            let Some((voter, backs)) = answers.next().await else { return };
+            if backs {
                 backers.insert(voter);
             }
         }

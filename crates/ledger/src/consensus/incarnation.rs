@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Layout, NodeId, Result, Snapshot};
 use tokio::{
     sync::{Mutex as AsyncMutex, RwLock, oneshot, watch},
-    time::{sleep, timeout},
+    time::{sleep, sleep_until, timeout},
 };
 
 use super::{
@@ -63,7 +63,11 @@ pub(crate) struct Incarnation {
     pub(super) log_cut: watch::Sender<Option<u64>>,
     pub(super) detector: FailureDetector,
     pub(super) disk_pace: DiskPace,
-    pub lease: Duration,
+    pub(super) raft_lease: Duration,
+    /// The node's, which may have grown since.
+    pub(super) fitting_lease: Arc<Mutex<Duration>>,
+    /// Whether it had no steady leader when it last measured its links, and yet found no cause for a longer lease.
+    pub(super) has_measured_in_vain: AtomicBool,
     /// What it puts before its commands, if it comes to lead.
     pub timeline_id: TimelineId,
     /// Held for writing while it leads and must answer nobody.
@@ -164,20 +168,20 @@ impl Incarnation {
         let metrics = metrics.borrow_watched();
         let alone = metrics.state.is_leader() && metrics.membership_config.voter_ids().count() == 1;
         let heard = [metrics.last_quorum_acked, metrics.last_leader_contact];
-        alone || heard.iter().flatten().any(|at| at.elapsed() < 2 * self.lease)
+        alone || heard.iter().flatten().any(|at| at.elapsed() < 2 * self.lease())
     }
 
     /// Waits until this replica [is in touch](Self::is_in_touch), but for no longer than a lease.
     pub async fn get_in_touch(&self) {
         let mut metrics = self.raft.metrics();
         let wait = async { while !self.is_in_touch() && metrics.changed().await.is_ok() {} };
-        let _ = timeout(self.lease, wait).await;
+        let _ = timeout(self.lease(), wait).await;
     }
 
     /// Whether this replica leads, and that one has answered it within a lease.
     pub(super) fn hears(&self, replica: NodeId) -> bool {
         let heard = voters::last_heard(&self.raft.metrics().borrow_watched(), replica);
-        heard.is_some_and(|at| at.elapsed() < self.lease)
+        heard.is_some_and(|at| at.elapsed() < self.lease())
     }
 }
 
@@ -220,10 +224,12 @@ pub(crate) async fn live(node: Arc<Node>) {
             return node.cluster.refuse(error);
         }
         node.fail(error);
-        sleep(RESTART_PAUSE).await;
+        // Nothing has failed that a pause could mend, if the incarnation has only made way.
+        let pause = if promises.is_some() { RESTART_PAUSE / 25 } else { RESTART_PAUSE };
+        sleep(pause).await;
         // All that may still write to the folder holds the replica.
         while Arc::strong_count(&replica) > 1 {
-            sleep(RESTART_PAUSE).await;
+            sleep(pause).await;
         }
     }
 }
@@ -273,6 +279,7 @@ async fn one_incarnation(
     let raft = Raft::build(node.config.me.id, config, peers, log.clone(), machine).await;
     let is_unbroken =
         !has_new_partner && node.left_off.lock().is_some_and(|end| log.last() >= Some(end));
+    let campaigns_at = promises.as_ref().and_then(|it| it.campaigns_at);
     let (standing, incarnation_numbers) = match promises {
         Some(promises) if !has_new_partner && promises.are_kept_by(&log) => {
             (Standing::Sound, promises.incarnation_numbers)
@@ -288,7 +295,9 @@ async fn one_incarnation(
         log_cut: watch::Sender::default(),
         detector: FailureDetector::default(),
         disk_pace: DiskPace::default(),
-        lease,
+        raft_lease: lease,
+        has_measured_in_vain: AtomicBool::new(false),
+        fitting_lease: node.lease.clone(),
         is_rotten: AtomicBool::new(false),
         has_missed_seeds: AtomicBool::new(false),
         timeline_id: TimelineId::drawn(node.host.random()),
@@ -310,8 +319,17 @@ async fn one_incarnation(
             come_back(node, &incarnation).await?;
         }
         incarnation.raft.runtime_config().elect(true);
+        let campaign = async {
+            if let Some(at) = campaigns_at {
+                sleep_until(at).await;
+                if node.leader.borrow().is_none() {
+                    let _ = incarnation.raft.trigger().elect(false).await;
+                }
+            }
+        };
         tokio::join!(
             biased;
+            campaign,
             voters::tend(node, &incarnation),
             make_way_for_faster_disks(node, &incarnation),
             watch_over_leaders(node, &incarnation),
@@ -340,7 +358,7 @@ async fn one_incarnation(
     drop(living);
     let _ = incarnation.raft.shutdown().await;
     *node.left_off.lock() = incarnation.log.last_synced().filter(|_| incarnation.remembers());
-    *handed_on = Promises::of(&incarnation).filter(|_| is_outgrown);
+    *handed_on = Promises::of(node, &incarnation).filter(|_| is_outgrown);
     Err(ended.err().unwrap_or_else(|| unavailable("stopped")))
 }
 

@@ -196,8 +196,8 @@ impl Inquiry {
     async fn ask(&mut self, node: &Node, incarnation: &Incarnation, layout: &Layout) {
         let ask = |&Member { id, roles, .. }| async move {
             let answer = match roles.keeps_ledger() {
-                true => node.cluster.call(id, AskReplica, 2 * incarnation.lease).await,
-                false => node.cluster.call(id, AskWorker, 2 * incarnation.lease).await,
+                true => node.cluster.call(id, AskReplica, 2 * incarnation.lease()).await,
+                false => node.cluster.call(id, AskWorker, 2 * incarnation.lease()).await,
             };
             Some((id, answer.ok()?))
         };

@@ -340,7 +340,12 @@ impl RaftNetworkV2<Types> for Peer {
         if self.peers.log.has_just_voted() {
             return Err(unreachable(unavailable("an election is under way")).into());
         }
-        Ok(self.ask(true, request).await.map_err(unreachable)?)
+        let sent = Instant::now();
+        let response = self.ask(true, request).await.map_err(unreachable)?;
+        if self.peers.node.incarnation().is_ok_and(|it| !it.may_campaign_over(sent.elapsed())) {
+            return Err(unreachable(unavailable("this replica's lease is too short")).into());
+        }
+        Ok(response)
     }
 
     async fn vote(

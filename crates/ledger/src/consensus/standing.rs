@@ -378,7 +378,7 @@ async fn poll(
         match verdict {
             Verdict::Wait => {}
             // Enough have answered to disturb the cluster by, so the rest get only a moment more.
-            Verdict::Raise(_) => deadline = deadline.min(Instant::now() + incarnation.lease / 5),
+            Verdict::Raise(_) => deadline = deadline.min(Instant::now() + incarnation.lease() / 5),
             // Any of the rest may know that it is alone no longer.
             Verdict::Return { .. } if is_alone(me.id, &reports) => {}
             Verdict::Return { ballot, .. } if is_new || is_vouched_for(me.id, &reports, ballot) => {

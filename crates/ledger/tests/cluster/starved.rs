@@ -82,7 +82,7 @@ async fn slow_links_make_the_ledger_slow_and_no_worse() {
 
 #[tokio::test(start_paused = true)]
 async fn one_voter_may_fail_just_as_the_others_shorten_their_leases() {
-    for after_ms in (0..4_000).step_by(250) {
+    for after_ms in (0..4_000).step_by(250).chain((60_000..74_000).step_by(250)) {
         let mut cluster = Cluster::new(after_ms, 3, 3, |_| {}).await;
         cluster.network.set_weather(Weather { delay: ms(300)..=ms(300), ..Weather::default() });
         sleep(ms(10_000)).await;
@@ -118,4 +118,54 @@ async fn an_empty_voter_returns_though_only_its_neighbour_is_near() {
     cluster.restart_from(1, Default::default()).await;
     sleep(ms(30_000)).await;
     cluster.settle().await;
+}
+
+/// The longest wait of a save through a follower, and the most voters that were restarting at one moment, while
+/// round trips take so many milliseconds for so many seconds in turn.
+async fn amid_round_trips(seed: u64, voters: u32, spells: &[(u64, u64)]) -> (Duration, usize) {
+    let cluster = Cluster::new(seed, voters, voters, |_| {}).await;
+    let writer = Writer::open(cluster.ledger((cluster.leader(0).await + 1) % 3)).await;
+    sleep(ms(seed * 130)).await;
+    let (mut longest, mut most_restarting) = (Duration::ZERO, 0);
+    let saving = async {
+        for seq in 0.. {
+            let start = Instant::now();
+            while soon(writer.save(seq)).await.is_err() {
+                sleep(ms(10)).await;
+            }
+            longest = longest.max(start.elapsed());
+        }
+    };
+    let watching = async {
+        for &(round_trip_ms, seconds) in spells {
+            let delay = ms(round_trip_ms / 2)..=ms(round_trip_ms / 2);
+            cluster.network.set_weather(Weather { delay, ..Weather::default() });
+            for _ in 0..seconds * 100 {
+                sleep(ms(10)).await;
+                let restarting = cluster.ledgers().filter(|it| it.why_failed().is_some());
+                most_restarting = most_restarting.max(restarting.count());
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = watching => {}
+        () = saving => {}
+    }
+    (longest, most_restarting)
+}
+
+#[test]
+fn round_trips_that_rise_or_swing_restart_one_voter_at_a_time() {
+    for_seeds(async |seed| {
+        let voters = [6, 3][seed as usize % 2];
+        let swings = [(400, 8), (30, 8)].repeat(4);
+        for (spells, most_ms) in
+            [(&[(400, 40), (30, 90)][..], 6000), (&[(900, 60)], 11_000), (&swings, 6000)]
+        {
+            let (longest, restarting) = amid_round_trips(seed, voters, spells).await;
+            println!("{voters} voters, {:?}: {longest:?}, {restarting} at once", spells[0]);
+            assert!(restarting == 1 && longest < ms(most_ms));
+        }
+    });
 }

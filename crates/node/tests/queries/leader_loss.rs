@@ -53,7 +53,7 @@ pub async fn fast_again() -> Result<()> {
     for head_start_ms in (500..3000).step_by(500) {
         let query = QueryRequest {
             cache: false,
-            timeout: Duration::from_secs(100),
+            timeout: Duration::from_secs(200),
             ..QueryRequest::new(sql)
         };
         let mut querying = Box::pin(cluster.put_at(0, query));
@@ -66,7 +66,7 @@ pub async fn fast_again() -> Result<()> {
             sleep(Duration::from_millis(1)).await;
         }
     };
-    timeout(Duration::from_secs(10), has_stopped).await?;
+    timeout(Duration::from_secs(90), has_stopped).await?;
     let replies = try_join_all(held).await?;
     ensure!(replies.iter().all(|reply| reply.rows == [[1]]));
     Ok(())
