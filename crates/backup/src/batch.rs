@@ -55,7 +55,14 @@ impl Batch {
     pub fn keyed(&self) -> KeyedBatch {
         let BatchRecord { batch, original, within, .. } = self.record.clone();
         let part = within.map(|(_, part)| part);
-        KeyedBatch { batch, original, part, columns: self.columns, body: self.body.clone() }
+        KeyedBatch {
+            batch,
+            original,
+            part,
+            columns: self.columns,
+            body: self.body.clone(),
+            region: None,
+        }
     }
 }
 

@@ -273,6 +273,7 @@ mod tests {
             timeline: None,
             etags: ETags::new(),
             notes: Default::default(),
+            regions: Default::default(),
             cluster: 1,
             snapshot: Snapshot(3),
             generation: 1,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Error, Result, RetentionWatermark, Shard, Snapshot, Version, VersionRange,
+    Code, Error, Regions, Result, RetentionWatermark, Shard, Snapshot, Version, VersionRange,
 };
 
 use crate::{
@@ -162,7 +162,12 @@ impl Backups {
         let mut plain_views = Vec::from_iter(&catalog.plain_views);
         plain_views.sort_by_key(|(_, plain)| plain.id);
         let (timelines, active_version) = (head.timelines(), self.ledger.version().active);
+        let layout = self.ledger.layout();
+        let regions = layout.partitions.iter().map(|(&id, it)| (id, layout.region_of(it).into()));
+        let has_regions =
+            layout.partitions.values().any(|it| layout.region_of(it) != Regions::DEFAULT);
         let manifest = Manifest {
+            regions: regions.filter(|_| has_regions).collect(),
             cluster: self.ledger.cluster_id().await,
             snapshot: head.snapshot,
             generation: 0,
@@ -194,7 +199,7 @@ impl Backups {
         let counted = lost.filter(|it| it.counted_amount(RetentionWatermark::NONE).batches > 0);
         let last_give_up = counted.map(|lost| lost.snapshot).max();
         let accepted_losses = head.accepted_losses() as usize;
-        let workers = crate::restore::workers(&self.ledger.layout()).len();
+        let workers = crate::restore::workers(&layout).len();
         Ok(Inventory {
             manifest,
             shards,

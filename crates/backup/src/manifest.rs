@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyfold_ledger::{IdentitySet, OLD_BACKUP_NOTE};
 use tallyfold_model::{
-    Amount, Code, Column, Error, InheritedLoss, Notes, RESTORING, Result, RetentionWatermark,
-    Snapshot, StateSource, Table, TableId, TableSpec, Version, ViewSecurity, ZoneMap,
+    Amount, Code, Column, Error, InheritedLoss, Notes, PartitionId, RESTORING, Result,
+    RetentionWatermark, Snapshot, StateSource, Table, TableId, TableSpec, Version, ViewSecurity,
+    ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -65,6 +66,9 @@ pub struct Manifest {
     /// The comments and indexes of each table and view, and of each schema under its name and a point.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub notes: BTreeMap<String, Arc<Notes>>,
+    /// The region of each partition, if the cluster has named any.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub regions: BTreeMap<PartitionId, String>,
 }
 
 /// One table of a backup.
@@ -270,6 +274,16 @@ impl Manifest {
             if has_keyed_floor || has_all_versions { Version::V12 } else { table.spec.since() }
         };
         self.tables.iter().map(since).fold(Version::V11, Version::max)
+    }
+
+    /// The region of a `target` cluster that takes each partition's batches. It is the one of the same name, and
+    /// regions that the target lacks take turns at those that are left. Rows of an unknown region get none.
+    pub fn regions_in(&self, target: &Self) -> BTreeMap<PartitionId, String> {
+        let [own, all] = [self, target].map(|it| BTreeSet::from_iter(it.regions.values()));
+        let free = Some(&all - &own).filter(|it| !it.is_empty()).unwrap_or(all.clone());
+        let stand_ins = BTreeMap::from_iter(own.difference(&all).zip(free.iter().cycle()));
+        let place = |name| all.get(name).or(stand_ins.get(&name).copied()).map(|it| it.to_string());
+        self.regions.iter().filter_map(|(&id, name)| Some((id, place(name)?))).collect()
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {

@@ -22,6 +22,7 @@ pub struct MergedBatches<Read> {
 
 /// The files of one shard that have either the rows that count or the superseded ones.
 struct Run {
+    partition: model::PartitionId,
     open: Option<PartReader>,
     later: std::vec::IntoIter<PartFile>,
 }
@@ -46,16 +47,16 @@ impl<Read: FnMut(PartFile) -> Result<Bytes>> MergedBatches<Read> {
             runs.entry((file.name.partition, file.is_superseded)).or_default().push(file);
         }
         let mut merged = Self { table, read, runs: BTreeMap::new() };
-        for (number, mut files) in runs.into_values().enumerate() {
+        for (number, ((partition, _), mut files)) in runs.into_iter().enumerate() {
             files.sort_by_key(|file| file.name);
-            merged.advance(number, Run { open: None, later: files.into_iter() })?;
+            merged.advance(number, Run { partition, open: None, later: files.into_iter() })?;
         }
         Ok(merged)
     }
 
-    /// The snapshot of the batch that comes next.
-    pub fn next_snapshot(&self) -> Option<model::Snapshot> {
-        self.runs.keys().next().map(|(position, _)| position.snapshot)
+    /// The snapshot of the batch that comes next, and the partition of its first piece.
+    pub fn next_place(&self) -> Option<(model::Snapshot, model::PartitionId)> {
+        self.runs.values().next().map(|(piece, run)| (piece.position.snapshot, run.partition))
     }
 
     /// Puts a run in its place by its next piece, if it has one.

@@ -103,11 +103,11 @@ impl Front {
         table: &str,
         batch: &BatchId,
         columns: usize,
-        original: Option<Original>,
-        has_all_rows: bool,
+        (original, has_all_rows): (Option<Original>, bool),
+        region: Option<&str>,
         body: Bytes,
     ) -> Result<Receipt> {
-        let receipt = self.intake.restore(table, batch, columns, original, body).await?;
+        let receipt = self.intake.restore(table, batch, columns, original, region, body).await?;
         if let Some(replacement) = original.and_then(|it| it.replacement) {
             let table = self.ledger.catalog().table(table)?.id;
             self.ledger

@@ -246,7 +246,7 @@ impl Job<'_> {
         let (mut dealt, mut in_run, mut newcomers) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
         let failed = self.failed.lock().clone();
         let is_doubted = |worker| net.is_suspect(worker) || failed.contains(&worker);
-        let anywhere = takers_of_new_producers(&layout, net.me(), is_doubted);
+        let mut takers = BTreeMap::new();
         for batch in batches.iter().take(RUN_BATCHES) {
             let home = partitions.get(&producer_of(batch));
             // Its next batch would claim the same keys again, unless it waits for the first.
@@ -257,6 +257,10 @@ impl Job<'_> {
             let replicas =
                 home.into_iter().flat_map(|it| &it.replicas).filter(|&&it| !is_doubted(it));
             let load = |worker: &&NodeId| dealt_bytes.get(worker).copied();
+            let region = self.region_of(batch).or(layout.region(net.me()));
+            let anywhere = takers
+                .entry(region)
+                .or_insert_with(|| takers_of_new_producers(&layout, region, is_doubted));
             let worker = replicas.min_by_key(load).or_else(|| anywhere.iter().min_by_key(load));
             let worker = *worker.ok_or_else(|| Error::unavailable("the cluster has no workers"))?;
             let bytes = BATCH_BYTES + batch.iter().map(|it| it.head.rows_bytes).sum::<usize>();
@@ -269,6 +273,13 @@ impl Job<'_> {
             dealt.push(worker);
         }
         Ok(dealt)
+    }
+
+    /// The region that is to have a batch, by where most of it lay.
+    fn region_of(&self, batch: Batch<'_>) -> Option<&str> {
+        let largest = batch.iter().max_by_key(|piece| piece.head.rows_bytes)?;
+        let partition = self.stretch.slices[largest.slice].file.name.partition;
+        self.stretch.regions.get(&partition).map(String::as_str)
     }
 
     /// Commits a run as far as it can, and says how many batches that has settled.
@@ -295,14 +306,14 @@ fn producer_of(batch: Batch<'_>) -> u64 {
     xxh3_64(batch[0].head.batch.writer().as_bytes())
 }
 
-/// A producer gets its home in the region of the node that takes its first batch, which should be this gateway's.
+/// A producer gets its home in the region of the node that takes its first batch.
 fn takers_of_new_producers(
     layout: &Layout,
-    gateway: NodeId,
+    region: Option<&str>,
     is_doubted: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
     let mut workers = workers(layout);
-    let handicap = |&it: &NodeId| (is_doubted(it), layout.region(it) != layout.region(gateway));
+    let handicap = |&it: &NodeId| (is_doubted(it), layout.region(it) != region);
     let least = workers.iter().map(handicap).min();
     workers.retain(|it| Some(handicap(it)) <= least);
     workers

@@ -15,12 +15,15 @@ mod coordinator;
 mod reader;
 mod worker;
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 pub use catalog::RestoredStates;
 pub use coordinator::Restores;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Layout, NodeId, Snapshot, TableSpec};
+use tallyfold_model::{Layout, NodeId, PartitionId, Snapshot, TableSpec};
 pub use worker::RestoreWorker;
 
 use crate::{BatchRecord, Location, Part, PartFile, Position};
@@ -136,6 +139,9 @@ pub struct Stretch {
     pub slices: Vec<Slice>,
     /// Whether the reply is to have the record of every batch.
     pub wants_all_records: bool,
+    /// See [`crate::Manifest::regions_in`].
+    #[serde(default)]
+    pub regions: BTreeMap<PartitionId, String>,
 }
 
 /// What has been done of a [`Stretch`].

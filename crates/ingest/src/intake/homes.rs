@@ -83,7 +83,12 @@ impl Shared {
         let Parcel { batch, rows, zone_map, main_key, .. } = parcel;
         // The many names under which a gateway saves rewritten rows share its home.
         let batch = &BatchId { producer: batch.writer().into(), seq: batch.seq };
-        let request = HomeRequest::new(batch, &zone_map.keys, *rows, self.net.me());
+        let request = HomeRequest::new(
+            batch,
+            &zone_map.keys,
+            *rows,
+            parcel.restored_at.unwrap_or(self.net.me()),
+        );
         let request = main_key.as_ref().map_or(request, |key| request.mostly(key));
         let values = Values { all: &zone_map.keys, main: main_key.as_ref() };
         let placed = self.ledger.home(table.id, &batch.producer, values, request).await?;

@@ -11,10 +11,10 @@ use tallyfold_model::{BatchId, Layout, NodeId, Partition, PartitionId, Space, Ta
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The best partition among those with the least `handicap`. It lies in the region of the home, or else
-/// in that of the node `entry`, if that has any. No handicap is less than the default.
+/// in that of the node `entry`, if there is one and that has any. No handicap is less than the default.
 pub fn place<'a, H: Ord + Default>(
     layout: &'a Layout,
-    entry: NodeId,
+    entry: Option<NodeId>,
     home: Option<PartitionId>,
     batch: &BatchId,
     handicap: impl Fn(PartitionId, &Partition) -> H,
@@ -30,7 +30,7 @@ pub fn place<'a, H: Ord + Default>(
         (handicap(id, partition), partition.space == Space::Full, Reverse(lot(id)))
     };
     let of_home = at_home.map(|(_, partition)| layout.region_of(partition));
-    let region = of_home.or(layout.region(entry));
+    let region = of_home.or(entry.and_then(|it| layout.region(it)));
     let all = layout.partitions.iter().map(|(&id, partition)| (id, partition));
     region.and_then(|it| layout.partitions_in(it).min_by_key(rank)).or_else(|| all.min_by_key(rank))
 }
@@ -62,7 +62,7 @@ mod tests {
         let layout = Layout { partitions, ..Layout::default() };
         let placed = |turn: u32| {
             let batch = BatchId { producer: format!("c{}", turn / 100), seq: turn.into() };
-            place(&layout, NodeId(0), home.map(PartitionId), &batch, |id, _| id.0 == 0).unwrap().0.0
+            place(&layout, None, home.map(PartitionId), &batch, |id, _| id.0 == 0).unwrap().0.0
         };
         (0..100 * producers).map(placed).collect()
     }

@@ -9,7 +9,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Reservation;
 use tallyfold_ledger::too_old;
-use tallyfold_model::{BatchId, Code, Digest, Entry, Error, Result, Table, TimeSpan, ZoneMap};
+use tallyfold_model::{
+    BatchId, Code, Digest, Entry, Error, NodeId, Result, Table, TimeSpan, ZoneMap,
+};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Intake, Receipt, write::Parcel};
 use crate::{Format, budget};
@@ -48,6 +51,7 @@ impl Intake {
         batch: &BatchId,
         columns: usize,
         original: Option<Original>,
+        region: Option<&str>,
         body: Bytes,
     ) -> Result<Receipt> {
         let _reservation = budget::admit(&self.0.budget, body.len())?;
@@ -60,7 +64,7 @@ impl Intake {
         }
         let permit = self.0.window.admit(table.id, &batch.producer)?;
         let (mut parcel, _reservation) =
-            self.pack_restored(&table, batch, columns, original, &body).await?;
+            self.pack_restored(&table, batch, columns, original, region, &body).await?;
         if let Some(original) = original {
             parcel.digest = Digest::of_remains(original.digest_prefix, parcel.digest);
         }
@@ -80,6 +84,7 @@ impl Intake {
         batch: &BatchId,
         columns: usize,
         original: Option<Original>,
+        region: Option<&str>,
         body: &Bytes,
     ) -> Result<(Parcel, Option<Reservation>)> {
         // Columns that were added after the batch would be filled with NULL, only to be left out again.
@@ -104,7 +109,16 @@ impl Intake {
                 _ => error,
             })?;
         parcel.outlast(original.and_then(|it| it.last_time));
+        parcel.restored_at = Some(self.entry_in(region, batch));
         Ok((parcel, reservation))
+    }
+
+    /// A node of a region, which is the same for all batches of a producer. Without such a region it is this one.
+    fn entry_in(&self, region: Option<&str>, batch: &BatchId) -> NodeId {
+        let layout = self.0.ledger.layout();
+        let workers = Vec::from_iter(layout.workers().filter(|&it| layout.region(it) == region));
+        let turn = (xxh3_64(batch.writer().as_bytes()) as usize).checked_rem(workers.len());
+        turn.map_or(self.0.net.me(), |turn| workers[turn])
     }
 }
 

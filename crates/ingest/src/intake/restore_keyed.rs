@@ -46,6 +46,9 @@ pub struct KeyedBatch {
     pub columns: usize,
     /// See [`Intake::restore`].
     pub body: Bytes,
+    /// The region that is to have its new keys. Otherwise that is this node's.
+    #[serde(skip)]
+    pub region: Option<String>,
 }
 
 /// What has become of a [`KeyedBatch`].
@@ -267,9 +270,9 @@ impl Intake {
         table: &Table,
         restored: &KeyedBatch,
     ) -> Result<(Parcel, Option<Reservation>)> {
-        let KeyedBatch { batch, original, part, columns, body } = restored;
+        let KeyedBatch { batch, original, part, columns, body, region } = restored;
         let (mut parcel, reservation) =
-            self.pack_restored(table, batch, *columns, *original, body).await?;
+            self.pack_restored(table, batch, *columns, *original, region.as_deref(), body).await?;
         if let Some(part) = part {
             let positions = positions::of(part, parcel.rows as usize)?;
             let Part { batch_digest, batch_rows, .. } = *part;

@@ -112,9 +112,12 @@ impl Copier<'_> {
     fn home_and_strangers(&self) -> Option<(PartitionId, Vec<&Share>)> {
         self.table.spec.key_time_column()?;
         let home = self.intake.home_of_producer(self.table.id, &self.parcel.batch.producer);
+        let is_leaving_region = !self.full_regions.is_empty();
+        let home = home.filter(|_| !is_leaving_region);
         let mut strangers = Vec::from_iter(&self.shares);
         // Even a producer that has no one home takes its keys from owners that are full.
-        strangers.retain(|share| home.is_some() || self.is_full(share.partition));
+        strangers
+            .retain(|share| home.is_some() || is_leaving_region || self.is_full(share.partition));
         let to = home.or_else(|| self.place().ok().filter(|_| !strangers.is_empty()))?;
         strangers.retain(|share| share.partition != to);
         Some((to, strangers))

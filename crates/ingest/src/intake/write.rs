@@ -4,7 +4,7 @@
 //! disks was never committed, so it does not count and will be collected.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -14,8 +14,8 @@ use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use tallyfold_ledger::{Clause, Commit, Outcome, Parts};
 use tallyfold_model::{
-    Attempt, BatchId, ClusterKey, Code, Digest, Error, PartitionId, Result, RetentionWatermark,
-    Shard, Snapshot, Table, WriterId, ZoneMap,
+    Attempt, BatchId, ClusterKey, Code, Digest, Error, NodeId, PartitionId, Result,
+    RetentionWatermark, Shard, Snapshot, Table, WriterId, ZoneMap,
 };
 use tokio::time::sleep;
 
@@ -56,6 +56,8 @@ pub struct Parcel {
     pub times: Option<ArrayRef>,
     /// See [`Receipt::expired_rows`].
     pub expired_rows: u32,
+    /// Present if it is of a backup: the node at which it counts as having entered.
+    pub restored_at: Option<NodeId>,
 }
 
 impl Parcel {
@@ -115,6 +117,7 @@ impl Parcel {
             within: None,
             times: None,
             expired_rows: 0,
+            restored_at: None,
         })
     }
 
@@ -163,6 +166,8 @@ pub struct Copier<'a> {
     home: Option<PartitionId>,
     tries: Range<u32>,
     pub(super) failures: BTreeMap<PartitionId, u32>,
+    /// The regions that have had no room for a restored batch, which then goes to another.
+    pub(super) full_regions: BTreeSet<String>,
     /// Given if the first try is kept for a beat.
     pub(super) slot: Option<Slot>,
     /// The first try, if it has [begun ahead](Self::begin_ahead).
@@ -198,6 +203,7 @@ impl<'a> Copier<'a> {
             home,
             tries: 0..MOST_TRIES,
             failures: BTreeMap::new(),
+            full_regions: BTreeSet::new(),
             slot: None,
             begun: None,
         })
@@ -237,6 +243,10 @@ impl<'a> Copier<'a> {
                 Err(failure) => failure,
             };
             last_error = error.at(format_args!("too few replicas of partition {id} took it"));
+            if last_error.code == Code::Disk && parcel.restored_at.is_some() {
+                let region = layout.partitions.get(&id).map(|it| layout.region_of(it).into());
+                self.full_regions.extend(region);
+            }
             // No other partition can take an owner's rows, and a producer can wait better than we can.
             let must_wait = parcel.keys.is_some() && parcel.rows > 0 && !intake.seems_to_reach(id);
             if must_wait && intake.raise_alarm(id, &layout).await
@@ -263,10 +273,15 @@ impl<'a> Copier<'a> {
 
     /// The best partition for rows that may go to any.
     pub fn place(&self) -> Result<PartitionId> {
-        let handicap =
-            |id, it: &_| (!self.intake.seems_reachable(it), self.failures.get(&id).copied());
         let layout = self.intake.ledger.layout();
-        let placed = place(&layout, self.intake.net.me(), self.home, &self.parcel.batch, handicap);
+        let handicap = |id, it: &_| {
+            let is_in_full_region = self.full_regions.contains(layout.region_of(it));
+            (!self.intake.seems_reachable(it), is_in_full_region, self.failures.get(&id).copied())
+        };
+        let entry = self.parcel.restored_at.unwrap_or(self.intake.net.me());
+        let (entry, home) =
+            if self.full_regions.is_empty() { (Some(entry), self.home) } else { (None, None) };
+        let placed = place(&layout, entry, home, &self.parcel.batch, handicap);
         placed.map(|(id, _)| id).ok_or_else(|| Error::unavailable("the cluster has no workers"))
     }
 }

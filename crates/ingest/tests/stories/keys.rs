@@ -582,7 +582,14 @@ async fn the_late_part_of_a_restored_batch_waits_for_a_lagging_resolver() {
             .unwrap();
         let positions = tallyfold_store::runs::encode(&Vec::from_iter(meters));
         let part = Some(Part { batch_digest: Digest::default(), batch_rows: 70_000, positions });
-        KeyedBatch { batch: id("b", 0), original: None, part, columns: 2, body: stream_of(&rows) }
+        KeyedBatch {
+            batch: id("b", 0),
+            original: None,
+            part,
+            columns: 2,
+            body: stream_of(&rows),
+            region: None,
+        }
     };
     // These use up the room of large batches, and the next turn beyond it.
     for (seq, rows) in [(2, 250_000), (3, 100_000)] {

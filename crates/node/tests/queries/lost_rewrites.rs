@@ -94,7 +94,7 @@ pub async fn restore_row(
     let rows = RecordBatch::try_from_iter(["0", "1"].into_iter().zip(columns))?;
     let mut body = StreamWriter::try_new(Vec::new(), &rows.schema())?;
     body.write(&rows)?;
-    cluster.intake(0).restore(table, &batch, 2, None, body.into_inner()?.into()).await?;
+    cluster.intake(0).restore(table, &batch, 2, None, None, body.into_inner()?.into()).await?;
     Ok(())
 }
 

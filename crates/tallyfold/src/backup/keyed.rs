@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tallyfold_backup::{Batch, MergedBatches, Part, TableManifest};
 use tallyfold_client::Client;
 use tallyfold_ingest::Restored;
+use tallyfold_model::PartitionId;
 use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking};
 
 use super::{progress::Progress, restore::Restore};
@@ -31,7 +32,9 @@ impl Restore {
             let (mut run, mut bytes) = (Vec::new(), 0);
             let mut batches = MergedBatches::new(spec.clone(), parts.iter(), read)?;
             let mut follows_bar = false;
-            while let Some((snapshot, batch)) = batches.next_snapshot().zip(batches.next()) {
+            while let Some(((snapshot, partition), batch)) =
+                batches.next_place().zip(batches.next())
+            {
                 let (record, rows) = batch?;
                 let batch = Batch::new(record, rows, &spec, first_width)?;
                 bytes += batch.rows_bytes;
@@ -42,7 +45,7 @@ impl Restore {
                     bytes = batch.rows_bytes;
                 }
                 follows_bar |= passes_bar;
-                run.push(batch);
+                run.push((batch, partition));
             }
             Ok(sender.blocking_send((run, follows_bar))?)
         });
@@ -51,18 +54,20 @@ impl Restore {
                 self.bar_retractions(table).await?;
             }
             self.save_run(table, &run).await?;
-            progress.advance(run.iter().map(|batch| batch.record.rows as u64).sum());
+            progress.advance(run.iter().map(|(batch, _)| batch.record.rows as u64).sum());
         }
         merging.await?
     }
 
-    async fn save_run(&self, table: &TableManifest, run: &[Batch]) -> Result<()> {
-        let batches = Vec::from_iter(run.iter().map(Batch::keyed));
-        let body = &Bytes::from(postcard::to_stdvec(&(self.temporary_name(table), batches))?);
+    async fn save_run(&self, table: &TableManifest, run: &[(Batch, PartitionId)]) -> Result<()> {
+        let batches = Vec::from_iter(run.iter().map(|(batch, _)| batch.keyed()));
+        let regions = Vec::from_iter(run.iter().map(|(_, partition)| self.regions.get(partition)));
+        let body =
+            &Bytes::from(postcard::to_stdvec(&(self.temporary_name(table), batches, regions))?);
         let restore = |to: Client| async move { to.restore_in_order(body.clone()).await };
         let restored: Vec<Restored> = serde_json::from_slice(&self.admin.request(restore).await?)?;
         ensure!(restored.len() == run.len(), "the gateway has not answered for every batch");
-        for (batch, restored) in run.iter().zip(restored) {
+        for ((batch, _), restored) in run.iter().zip(restored) {
             match restored {
                 Restored::Expired => {
                     self.note_expired(table, batch.record.rows as u64, batch.last_time)

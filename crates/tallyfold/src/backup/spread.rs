@@ -57,6 +57,7 @@ impl Restore {
                 after,
                 through: bar.map_or(through, |bar| bar.min(through)),
                 slices,
+                regions: self.regions.clone(),
                 wants_all_records: !table.kept_taken.is_empty(),
             };
             let reply = self.admin.post_job("/v1/restore/batches-of-files", &stretch).await?;

@@ -62,6 +62,9 @@ pub struct RestoredBatch {
     /// See [`tallyfold_backup::BatchRecord::has_all_rows`].
     #[serde(default)]
     pub has_all_rows: bool,
+    /// The region that is to have it. Otherwise that is the gateway's.
+    #[serde(default)]
+    pub region: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -126,15 +129,15 @@ pub async fn restore_batch(
     request: Request,
 ) -> Reply<Json<Value>> {
     let upload = app.restored_uploads.batch(request).await?;
-    let RestoredBatch { table, batch, columns, original, has_all_rows } =
+    let RestoredBatch { table, batch, columns, original, has_all_rows, region } =
         serde_json::from_str(&described.batch)
             .map_err(|why| Error::new(Code::BadRequest, format!("batch: {why}")))?;
     let restoring = app.node.front()?.restore(
         &table,
         &batch,
         columns,
-        original,
-        has_all_rows,
+        (original, has_all_rows),
+        region.as_deref(),
         upload.bytes.clone(),
     );
     let receipt =
@@ -158,11 +161,14 @@ pub async fn restore_stretch(State(app): Shared, request: Request) -> Reply<Json
     ))
 }
 
-/// The body has the name of a keyed table and some of its batches, in the encoding `postcard`.
+/// The body has the name of a keyed table, some of its batches, and optionally their regions, in the encoding `postcard`.
 pub async fn restore_in_order(State(app): Shared, request: Request) -> Reply<Json<Vec<Restored>>> {
     let upload = app.restored_uploads.batch(request).await?;
-    let (table, batches): (String, Vec<KeyedBatch>) = postcard::from_bytes(&upload.bytes)
-        .map_err(|why| Error::new(Code::BadRequest, format!("these are no batches: {why}")))?;
+    let malformed = |why| Error::new(Code::BadRequest, format!("these are no batches: {why}"));
+    let ((table, mut batches), regions): ((String, Vec<KeyedBatch>), _) =
+        postcard::take_from_bytes(&upload.bytes).map_err(malformed)?;
+    let regions: Vec<Option<String>> = postcard::from_bytes(regions).unwrap_or_default();
+    batches.iter_mut().zip(regions).for_each(|(batch, region)| batch.region = region);
     let restoring = app.node.front()?.restore_in_order(&table, &batches);
     Ok(Json(
         within(TIMEOUT, "the batches may or may not be saved; send them again", restoring).await?,

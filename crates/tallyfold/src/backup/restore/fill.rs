@@ -175,7 +175,7 @@ impl Restore {
             if let Some(own) = self.twins.get().and_then(|it| it.get(&(table.id, file.name, at))) {
                 batch.record.batch = own.clone();
             }
-            let saved = self.save_batch(table, &batch).await;
+            let saved = self.save_batch(table, &batch, file).await;
             saved.with_context(|| format!("batch {}", batch.record.batch))?;
             progress.advance(batch.record.rows as u64);
             anyhow::Ok(())
@@ -184,7 +184,7 @@ impl Restore {
         decoding.await?
     }
 
-    async fn save_batch(&self, table: &TableManifest, batch: &Batch) -> Result<()> {
+    async fn save_batch(&self, table: &TableManifest, batch: &Batch, file: PartFile) -> Result<()> {
         let Batch { ref record, columns, ref body, .. } = *batch;
         let BatchRecord { batch: id, original, has_all_rows, .. } = record.clone();
         let described = RestoredBatch {
@@ -193,6 +193,7 @@ impl Restore {
             columns,
             original,
             has_all_rows,
+            region: self.regions.get(&file.name.partition).cloned(),
         };
         let described = &serde_json::to_string(&described)?;
         let restore = |to: Client| async move { to.restore(described, body.clone()).await };

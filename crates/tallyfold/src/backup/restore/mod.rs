@@ -27,7 +27,7 @@ use tallyfold_backup::{
     Destination, HoldNote, Inventory, Location, Manifest, RestoredDeclaration, TableManifest,
 };
 use tallyfold_client::{Client, Failure, QueryRequest};
-use tallyfold_model::{Code, Snapshot, TableId, Version};
+use tallyfold_model::{Code, PartitionId, Snapshot, TableId, Version};
 
 use super::{
     admin::Admin,
@@ -86,7 +86,7 @@ pub async fn run(args: Args) -> Result<()> {
     admin.require_upgraded_gateways(backup.since()).await?;
     let cluster = present.cluster;
     let backup = hold::take(&source, &present, backup, wanted, chosen).await?;
-    let restore = Restore::new(admin, location.clone(), source, backup.clone(), jobs);
+    let restore = Restore::new(admin, location.clone(), source, backup.clone(), &present, jobs);
     restore.workers.set(if Some(Version::V12) <= active_version { workers } else { 0 });
     let outcome = tokio::select! {
         outcome = restore.run(present) => outcome,
@@ -118,6 +118,8 @@ pub(super) struct Restore {
     /// How many workers read the files of keyed tables. Without any, this process does.
     pub workers: Cell<usize>,
     pub manifest: Manifest,
+    /// See [`Manifest::regions_in`].
+    pub regions: BTreeMap<PartitionId, String>,
     /// See [`defer_retentions`].
     deferred_retentions: Vec<(String, Duration)>,
     marker: Marker,
@@ -161,6 +163,7 @@ impl Restore {
         location: Location,
         source: Destination,
         mut manifest: Manifest,
+        present: &Manifest,
         jobs: usize,
     ) -> Self {
         let marker = Marker::new(&manifest);
@@ -173,6 +176,7 @@ impl Restore {
             location,
             source: source.into(),
             workers: Cell::new(0),
+            regions: manifest.regions_in(present),
             marker,
             is_unfinished: Cell::new(false),
             twins: OnceCell::new(),
