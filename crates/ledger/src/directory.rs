@@ -18,7 +18,7 @@ use tallyfold_model::{
 use tokio::time::Instant;
 
 use crate::{
-    Arrival, Claim, Commit, HandOver, KeySearch, Ledger,
+    Arrival, Claim, Commit, HandOver, KeyGaps, KeySearch, Ledger,
     rules::{Command, Finding, KeyChange, LogPosition, dropped},
     storage::View,
 };
@@ -229,6 +229,23 @@ impl Ledger {
             false => KeyChange::HandOver(due),
         };
         self.change_keys(table, change).await.map(Some)
+    }
+
+    /// Hands over as much of some gaps as may be. If there was any, it gives the snapshot at which it has asked
+    /// for that, which was in vain if the shard had changed by then.
+    pub async fn hand_over_gaps(&self, table: TableId, gaps: KeyGaps) -> Result<Option<Snapshot>> {
+        let read = move |view: &Arc<View>| {
+            let table = view.head.state.definitions.table(table).ok_or_else(|| dropped(table))?;
+            let mut all = view.owners(table.id, &gaps.hand_over.keys)?.into_iter().zip(&gaps.times);
+            let is_due = all.any(|(owners, &gap)| {
+                owners.is_some_and(|it| gaps.taken(table, &it, gap).is_some())
+            });
+            Ok(is_due.then_some(gaps))
+        };
+        match self.0.read_at_length(self.0.furthest(), read).await? {
+            Some(gaps) => self.change_keys(table, KeyChange::HandOverGaps(gaps)).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// The shards that may have claims without rows.

@@ -71,9 +71,9 @@ pub use moved_rows::{CountRows, TestOrigins};
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
-    Fences, Gap, GapDetail, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset,
-    Offsets, Outcome, Parts, Placed, Premises, RemainingKeys, Route, ShardStatus, Spared, Staged,
-    Step, Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
+    Fences, Gap, GapDetail, HandOver, HomeRequest, KeyChange, KeyGaps, KeySearch, OLD_BACKUP_NOTE,
+    Offset, Offsets, Outcome, Parts, Placed, Premises, RemainingKeys, Route, ShardStatus, Spared,
+    Staged, Step, Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
 };
 pub use rules::{CROWDED_AT_ONE_IN, CUTS, CheckedWrites, ClusterVersion, LogPosition, WriteSet};
 pub use rules::{CompactParts, Findings, Questions, RowsFound};

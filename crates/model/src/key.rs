@@ -84,12 +84,17 @@ impl RowKeys {
         let series_key = Vec::from_iter(series_key.map(|at| rows.column(at).clone()));
         let times = match table.spec.key_time_column().map(|at| rows.column(at)) {
             None => vec![i64::MIN; rows.num_rows()].into(),
-            Some(times) => match times.as_primitive_opt::<Date32Type>() {
-                Some(days) => days.values().iter().map(|&day| TimeSpan::midnight(day)).collect(),
-                None => times.as_primitive::<TimestampMicrosecondType>().values().clone(),
-            },
+            Some(times) => Self::times_in(times),
         };
         Ok(Self { fingerprints: table.fingerprints(&series_key, rows.num_rows())?, times })
+    }
+
+    /// The values of a key's column of times or dates.
+    pub fn times_in(column: &dyn Array) -> ScalarBuffer<i64> {
+        match column.as_primitive_opt::<Date32Type>() {
+            Some(days) => days.values().iter().map(|&day| TimeSpan::midnight(day)).collect(),
+            None => column.as_primitive::<TimestampMicrosecondType>().values().clone(),
+        }
     }
 }
 

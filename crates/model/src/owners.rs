@@ -165,6 +165,19 @@ impl Owners {
         owners.reserving(self.reserved_through())
     }
 
+    /// The owners after a partition has taken some times, which must not begin with the least.
+    pub fn handed_over_during(&self, times: TimeSpan, to: PartitionId) -> Self {
+        let mut tenures = Vec::from_iter(self.tenures().filter(|it| it.0 < times.first));
+        tenures.push((times.first, to));
+        if let Some(after) = times.last.checked_add(1) {
+            tenures.push((after, self.at(after)));
+            tenures.extend(self.tenures().filter(|it| after < it.0));
+        }
+        tenures.dedup_by_key(|(_, owner)| *owner);
+        let owners = Self::only(self.first).amended(|it| it.hand_overs = tenures.split_off(1));
+        owners.reserving(self.reserved_through())
+    }
+
     /// The owners that are left without a partition, whose times go to their neighbours.
     pub fn without(&self, partition: PartitionId) -> Option<Self> {
         let mut others = Vec::from_iter(self.tenures().filter(|&(_, owner)| owner != partition));

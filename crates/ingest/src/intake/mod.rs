@@ -10,6 +10,7 @@
 //! verdict (no such table, a bad row, a duplicate) might be about a table that has since been made
 //! anew, so it is given only after a look at the newest snapshot.
 
+pub(crate) mod backlog;
 mod bulk;
 mod clock;
 mod delta;
@@ -150,6 +151,7 @@ impl Intake {
         let writer = Writer::start(&host, net.clone(), ledger.clone(), config.erasure_grace());
         relayed::serve(&net, &ledger, &writer);
         relayed_keys::serve(&net, &ledger);
+        backlog::serve(&host, &net, &ledger);
         let ledger = LedgerClient::Gateway { ledger, writer };
         let intake = Self::start(config, host, net, ledger, dictionaries);
         intake.serve_parts();

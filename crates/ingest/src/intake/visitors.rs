@@ -13,11 +13,14 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyfold_ledger::HandOver;
-use tallyfold_model::{KeyFingerprint, PartitionId, Result, Snapshot, Space, TableId, TimeSpan};
+use tallyfold_model::{
+    KeyFingerprint, PartitionId, Result, Shard, Snapshot, Space, TableId, TimeSpan,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Shared,
+    backlog::TakeOverGaps,
     routing::{BatchKeys, KEYS_IN_A_COMMAND, Share},
     write::Copier,
 };
@@ -160,22 +163,29 @@ impl Copier<'_> {
         });
     }
 
-    /// Takes the keys of this batch from an owner that cannot store its part, if all the rows of that part are
-    /// newer than the owner's. It says whether any has changed hands.
-    pub(super) async fn take_over_from(&self, owner: PartitionId) -> bool {
+    /// Takes the keys of this batch from an owner that cannot store its part, if all the rows of that part are newer
+    /// than the owner's. One that `is_full` can be [searched](super::backlog) too. It says whether any has changed hands.
+    pub(super) async fn take_over_from(&self, owner: PartitionId, is_full: bool) -> bool {
         let Some((to, away)) = self.home_and_strangers() else { return false };
         let share = away.into_iter().find(|share| share.partition == owner);
         let Some((share, batch)) = share.zip(self.parcel.keys.as_ref()) else { return false };
         let rows = || share.rows.iter().map(|&row| row as usize);
         let keys = Vec::from_iter(BTreeSet::from_iter(rows().map(|row| batch.fingerprints[row])));
-        let Some(within) = rows().map(|row| batch.times[row]).min() else { return false };
+        let times = || rows().map(|row| batch.times[row]);
+        let Some((first, last)) = times().min().zip(times().max()) else { return false };
         let (intake, table) = (self.intake, self.table.id);
-        if intake.has_quorum(to).await
-            && let Ok(Some(at)) = intake.hand_over(table, HandOver { keys, to, within }, 0).await
-        {
-            return intake.hear_of_cessions(table, at).await.is_ok();
+        if !intake.has_quorum(to).await {
+            return false;
         }
-        false
+        let hand_over = HandOver { keys: keys.clone(), to, within: first };
+        let mut at = intake.hand_over(table, hand_over, 0).await.ok().flatten();
+        let has_room = !self.is_full(to) && !self.failures.contains_key(&to);
+        if at.is_none() && is_full && has_room && !self.failures.contains_key(&owner) {
+            let (shard, times) = (Shard { table, partition: owner }, TimeSpan { first, last });
+            at = intake.take_over_gaps(TakeOverGaps { shard, keys, times, to }).await;
+        }
+        let Some(at) = at else { return false };
+        intake.hear_of_cessions(table, at).await.is_ok()
     }
 }
 

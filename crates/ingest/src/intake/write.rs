@@ -249,8 +249,9 @@ impl<'a> Copier<'a> {
             }
             // No other partition can take an owner's rows, and a producer can wait better than we can.
             let must_wait = parcel.keys.is_some() && parcel.rows > 0 && !intake.seems_to_reach(id);
+            let is_full = last_error.code == Code::Disk;
             if must_wait && intake.raise_alarm(id, &layout).await
-                || (must_wait || last_error.code == Code::Disk) && self.take_over_from(id).await
+                || (must_wait || is_full) && self.take_over_from(id, is_full).await
             {
                 continue;
             } else if must_wait && self.transfer == Transfer::Produced {

@@ -73,7 +73,7 @@ pub use alter::AlterTable;
 pub use amendment::{Amendment, Stamps};
 pub use answers::{Answer, Answers};
 pub use catalog::Definitions;
-pub use claims::{Claim, HandOver, KeyChange, KeySearch, Ownership};
+pub use claims::{Claim, HandOver, KeyChange, KeyGaps, KeySearch, Ownership};
 pub(crate) use clock::TOLERANCE_MICROS;
 pub use clock::{Anchor, Clock, Timekeeper};
 pub(crate) use command::unexpected;

@@ -175,6 +175,7 @@ impl KeyChange {
             | Self::Searched(..)
             | Self::ClaimNew(..) => Version::FIRST,
             Self::HandOverWithLead(..) | Self::ClaimTimes(..) => Version::V12,
+            Self::HandOverGaps(..) => Version::V13,
         }
     }
 }

@@ -141,6 +141,39 @@ async fn a_full_owner_takes_corrections_and_gives_its_keys_up_without_being_repl
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backlog_leaves_a_full_owner_for_the_gaps_that_its_keys_have_there() {
+    let (mut story, capacity) = Story::three_quarters_full().await;
+    let (meters, rounds) = (1000..1020, |it: Range<i64>| it.map(|it| FIRST_TIME + it * ROUND_S));
+    // One meter was read again halfway, and another has a clock that is far ahead.
+    let (halfway, ahead) = ((1000, FIRST_TIME + 20 * ROUND_S), (1001, 100_000_000));
+    let mut early = readings(meters.clone(), FIRST_TIME);
+    early.extend([halfway, ahead]);
+    story.save(0, id("offline", 0), &early).await.unwrap();
+    let mut round = 30;
+    while story.report(0, round, 100).await.is_ok() {
+        round += 1;
+        seconds(3).await;
+    }
+    story.add_workers(6..9, Some(4 * capacity)).await;
+
+    let mut chance = SmallRng::seed_from_u64(0);
+    for (seq, end) in (1..).zip(rounds(10..20).chain(rounds(1..10)).chain(rounds(21..29))) {
+        let times = Vec::from_iter((0..500).map(|_| end - chance.random_range(0..ROUND_S)));
+        let rows = BTreeSet::from_iter(meters.clone().flat_map(|meter| {
+            times.iter().map(move |&time| (meter, time - meter % 7 * (time % 2)))
+        }));
+        let rows = Vec::from_iter(rows.into_iter().filter(|it| FIRST_TIME < it.1));
+        // A worker and a gateway take turns.
+        story.save(seq as u32 % 2 * 6, id("offline", seq), &rows).await.unwrap();
+    }
+    for (meter, time) in [halfway, ahead, (1002, FIRST_TIME)] {
+        assert_eq!(story.owner(meter, time), PartitionId(0));
+    }
+    assert_eq!(story.owner(1001, FIRST_TIME + 28 * ROUND_S), PartitionId(1));
+    story.rows_at_their_owners().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_partition_that_stays_overloaded_is_named() {
     let story = Story::new().await.settled().await;
     let is_named = async || {

@@ -9,6 +9,9 @@
 //! asking any worker: the one after the newest in the shard. So that one meter with a wrong clock does
 //! not push that into the far future, a sender *reserves* such times for their key alone.
 //!
+//! A backlog is older than that time. If its owner is full, a replica is asked for the *gap* that each key's rows
+//! leave around it, and those times are handed over unless the shard has changed since it was searched.
+//!
 //! A meter may have moved before its history is loaded. Each of its producers then claims only its own times,
 //! so neither has rows at the other's home, whichever comes first.
 //!
@@ -72,6 +75,41 @@ pub enum KeyChange {
     HandOverWithLead(HandOver, i64),
     /// A [`Self::Claim`] of only some [times](Owners::claimed) of each key.
     ClaimTimes(Claim, Vec<TimeSpan>),
+    /// Gives another partition some times at which their owner has no row of them.
+    HandOverGaps(KeyGaps),
+}
+
+/// A shard's proof that it can do without some times of some keys.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyGaps {
+    /// The shard's partition.
+    pub owner: PartitionId,
+    /// The snapshot through which it was searched. The proof is void once it has [changed](super::ShardStatus::changed).
+    pub searched: Snapshot,
+    /// The keys, their new owner, and the last of the times that are wanted.
+    pub hand_over: HandOver,
+    /// For each key, some times at which the shard has no row of it.
+    pub times: Vec<TimeSpan>,
+}
+
+impl KeyGaps {
+    /// The times of a key's gap that change hands. They lie in one tenure, whose owner keeps it as long as usual.
+    pub fn taken(&self, table: &Table, owners: &Owners, gap: TimeSpan) -> Option<TimeSpan> {
+        let HandOver { to, within, .. } = self.hand_over;
+        let is_wanted = |&(since, owner): &(i64, _)| owner == self.owner && since <= within;
+        let (since, _) = owners.tenures().rfind(is_wanted)?;
+        let end = owners.tenures().find(|it| since < it.0).map_or(i64::MAX, |it| it.0 - 1);
+        let first = gap.first.max(since.checked_add(shortest_tenure(owners)?.max(1))?);
+        let first = first.max(table.watermark.0.checked_add(1)?);
+        let last = gap.last.min(end);
+        let may_move = to != self.owner && owners.doubted_at().is_none();
+        (may_move && first <= last.min(within)).then_some(TimeSpan { first, last })
+    }
+}
+
+fn shortest_tenure(owners: &Owners) -> Option<i64> {
+    let hand_overs = owners.tenures().count() as u32 - 1;
+    SHORTEST_TENURE_MICROS.checked_mul(2i64.checked_pow(hand_overs)? / 2)
 }
 
 /// A request for the owners of some keys, which must have one afterwards.
@@ -106,10 +144,16 @@ impl KeyChange {
             | Self::ClaimTimes(Claim { keys, .. }, _)
             | Self::HandOver(HandOver { keys, .. })
             | Self::HandOverWithLead(HandOver { keys, .. }, _)
+            | Self::HandOverGaps(KeyGaps { hand_over: HandOver { keys, .. }, .. })
             | Self::Doubt(keys)
             | Self::Vacate { keys, .. } => keys,
             Self::Fence(_) | Self::Searched(..) => &[],
         }
+    }
+
+    /// Whether it rests on a search of a shard that has `changed` since, and so must be passed over.
+    pub(super) fn is_void(&self, changed: impl Fn(PartitionId) -> Option<Snapshot>) -> bool {
+        matches!(self, Self::HandOverGaps(gaps) if Some(gaps.searched) < changed(gaps.owner))
     }
 }
 
@@ -211,8 +255,7 @@ impl Ownership {
         table.spec.key_time_column()?;
         let newest = self.of(Shard { table: table.id, partition }).and_then(|it| it.newest_time);
         let newest = newest.map(|it| it.saturating_add(lead_micros.max(0)));
-        let hand_overs = owners.tenures().count() as u32 - 1;
-        let tenure = SHORTEST_TENURE_MICROS.checked_mul(2i64.checked_pow(hand_overs)? / 2)?;
+        let tenure = shortest_tenure(owners)?;
         let unused = newest.max(owners.reserved_through()).unwrap_or(i64::MIN).checked_add(1)?;
         let from = unused.max(since.checked_add(tenure)?).max(table.watermark.0.checked_add(1)?);
         (from <= to.within).then_some(from)
@@ -260,6 +303,21 @@ impl Ownership {
                     let is_close =
                         |last: &(_, i64)| from.saturating_sub(last.1) < CESSION_GRAIN_MICROS;
                     self.cede(at, shard(partition), from, directory, is_close);
+                }
+            }
+            KeyChange::HandOverGaps(gaps) => {
+                let (mut times, mut earliest) = (gaps.times.iter(), None::<i64>);
+                directory.amend(at, id, &gaps.hand_over.keys, |_, owners| {
+                    let (gap, owners) = (times.next(), owners?);
+                    let Some(taken) = gap.and_then(|&gap| gaps.taken(table, &owners, gap)) else {
+                        return Some(owners);
+                    };
+                    earliest = Some(earliest.map_or(taken.first, |it| it.min(taken.first)));
+                    Some(owners.handed_over_during(taken, gaps.hand_over.to))
+                })?;
+                if let Some(from) = earliest {
+                    self.0.entry(id).or_default().last_hand_over = at;
+                    self.cede(at, shard(gaps.owner), from, directory, |last| from <= last.1);
                 }
             }
             KeyChange::Doubt(keys) => {

@@ -108,7 +108,10 @@ impl State {
                 {
                     self.removals.of_mut(at, id).log_erasing = Some(at);
                 }
-                self.ownership.apply(at, table, change, records.directory())?;
+                let status = |of| self.shards.in_table(id).find(|it| it.partition == of);
+                if !change.is_void(|partition| Some(status(partition)?.changed)) {
+                    self.ownership.apply(at, table, change, records.directory())?;
+                }
             }
             Command::Lock(id, writes) => {
                 if !Arc::make_mut(&mut self.locks).take(at, id, writes) {

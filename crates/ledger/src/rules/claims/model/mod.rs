@@ -6,7 +6,7 @@
 //! times, of which the last is ahead of the clock. Once, the ledger may forget a claim that it has answered.
 //!
 //! The states would be too many with all else at once. So a second [search](Scope) has keys that are claimed for
-//! only some times, and a third a [`worker`] that routes by its own rows.
+//! only some times, a third a [`worker`] that routes by its own rows, and a fourth the hand-over of gaps.
 
 mod worker;
 
@@ -16,7 +16,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use tallyfold_model::*;
 
 use self::worker::{OWN, Step, Worker};
-use super::{Claim, HandOver, KeyChange, Ownership};
+use super::{Claim, HandOver, KeyChange, KeyGaps, Ownership};
 use crate::rules::{Commit, Finding, MemoryDirectory, Route, TimelineHistory, TimelineId};
 
 const KEY: KeyFingerprint = KeyFingerprint(7);
@@ -42,6 +42,8 @@ enum Rules {
     NoTimelines,
     /// A row is sent to the nearest owner although its time is not claimed.
     NoBounds,
+    /// A gap is handed over although its shard has changed since the search.
+    NoCheckOfSearch,
     /// A worker takes a copy for a proof before it is committed.
     CopiesProve,
     /// It takes a row for a proof although its store may not have heard of an erasure.
@@ -60,6 +62,7 @@ enum Rules {
 enum Scope {
     Forgetting,
     Movers,
+    Gaps,
     /// No clock is wrong. Any number of rows are sent, but one at a time.
     Worker,
 }
@@ -70,6 +73,7 @@ impl Scope {
         Snapshot(match self {
             Self::Forgetting => 8,
             Self::Movers | Self::Worker => 5,
+            Self::Gaps => 4,
         })
     }
 }
@@ -94,6 +98,10 @@ enum Action {
     /// The commit of the nth routed row arrives.
     Commit(usize),
     HandOver(PartitionId),
+    /// A partition is searched for the gap around a time.
+    FindGap(PartitionId, i64),
+    /// The command that hands that gap to the other partition arrives.
+    HandOverGap,
     Erase,
     /// The leader takes the next step in releasing the key from a partition.
     Release(PartitionId),
@@ -130,6 +138,8 @@ struct World {
     release: Release,
     was_released: bool,
     worker: Worker,
+    /// The last gap that was found, and whether its shard has had a commit since.
+    gap: Option<(KeyGaps, bool)>,
 }
 
 fn table() -> Table {
@@ -217,9 +227,26 @@ impl World {
         if rules == Rules::NoCessionCheck || !self.ownership.is_misrouted(&commit) {
             self.ownership.count(&commit);
             self.stored.insert((time, partition));
+            self.gap.iter_mut().for_each(|(gap, is_old)| *is_old |= gap.owner == partition);
             self.worker.has_row_since_change |=
                 partition == OWN && rules == Rules::OnlyNewestExceptions;
         }
+    }
+
+    fn find_gap(&mut self, owner: PartitionId, within: i64) {
+        let rows = || self.stored.iter().filter(|it| it.1 == owner).map(|it| it.0);
+        let first = rows().filter(|&it| it <= within).max().map_or(0, |it| it + 1);
+        let last = rows().find(|&it| within < it).map_or(i64::MAX, |it| it - 1);
+        let hand_over = HandOver { keys: vec![KEY], to: PartitionId(1 - owner.0), within };
+        let times = vec![TimeSpan { first, last }];
+        self.gap = Some((KeyGaps { owner, searched: Snapshot::EMPTY, hand_over, times }, false));
+    }
+
+    fn hand_over_gap(&mut self, rules: Rules) -> Option<()> {
+        let (gap, is_old) = self.gap.take()?;
+        let change = KeyChange::HandOverGaps(gap);
+        let is_void = change.is_void(|_| Some(Snapshot(is_old.into())));
+        (!is_void || rules == Rules::NoCheckOfSearch).then(|| self.change(change))
     }
 
     fn release(&mut self, from: PartitionId, rules: Rules) {
@@ -285,6 +312,11 @@ impl Model for Search {
                 _ => None,
             }));
             actions.extend([Action::HandOver(partition), Action::Release(partition)]);
+            if self.scope == Scope::Gaps {
+                let searches = TIMES.map(|time| Action::FindGap(partition, time));
+                actions.extend(searches.into_iter().filter(|_| world.gap.is_none()));
+                actions.push(Action::HandOverGap);
+            }
         }
     }
 
@@ -310,6 +342,8 @@ impl Model for Search {
                 next.change(KeyChange::HandOverWithLead(hand_over, HOUR / 2));
                 (next.directory != world.directory).then_some(())?;
             }
+            Action::FindGap(owner, time) => next.find_gap(owner, time),
+            Action::HandOverGap => next.hand_over_gap(rules)?,
             Action::Erase => next.stored.clear(),
             Action::Release(partition) => next.release(partition, rules),
         }
@@ -357,6 +391,12 @@ fn no_row_ever_lies_apart_from_its_other_versions() {
 #[test]
 fn nor_does_one_that_a_worker_routes_by_its_own_rows() {
     search(Scope::Worker, Rules::All).assert_properties();
+}
+
+#[test]
+fn a_gap_changes_hands_only_while_no_row_has_come_into_it() {
+    search(Scope::Gaps, Rules::All).assert_no_discovery(AT_ITS_OWNER);
+    assert!(search(Scope::Gaps, Rules::NoCheckOfSearch).discovery(AT_ITS_OWNER).is_some());
 }
 
 #[test]
