@@ -3,7 +3,7 @@
 //! A worker gets its location from a client. So a location can name no file of the node, and cannot
 //! have the node's own credentials sent anywhere but to the node's own store.
 
-use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ffi::OsString, fmt, sync::Arc, time::Duration};
 
 use object_store::{
     ClientConfigKey, ObjectStore, RetryConfig,
@@ -94,7 +94,7 @@ impl Location {
         let opened = match self.url.strip_prefix(S3_SCHEME) {
             Some(path) => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-                open_bucket(self.builder(AmazonS3Builder::from_env(), bucket)?, prefix, outage)
+                open_bucket(self.builder(own_settings(), bucket)?, prefix, outage)
             }
             None => LocalFileSystem::new_with_prefix(&self.url).map(|folder| {
                 let folder = Arc::new(folder.with_fsync(true).with_automatic_cleanup(true));
@@ -106,7 +106,7 @@ impl Location {
     }
 
     /// `own` has the settings of this process, which fill in for those that the location lacks.
-    fn builder(&self, own: AmazonS3Builder, bucket: &str) -> Result<AmazonS3Builder> {
+    fn builder(&self, mut own: Settings, bucket: &str) -> Result<AmazonS3Builder> {
         check_label("the bucket", bucket, "-._")?;
         let mut given = Vec::new();
         for (name, value) in &self.s3_settings {
@@ -117,12 +117,14 @@ impl Location {
             if name.ends_with("_REGION") {
                 check_label(name, value, "-_")?;
             }
-            given.push((key, value));
+            // The library would let the node's `AWS_REGION` beat a default that is given.
+            given.push(match key {
+                AmazonS3ConfigKey::DefaultRegion => (AmazonS3ConfigKey::Region, value.clone()),
+                key => (key, value.clone()),
+            });
         }
         let has = |wanted| given.iter().any(|(key, _)| *key == wanted);
-        let is_elsewhere = given.iter().any(|(key, value)| {
-            ENDPOINTS.contains(key) && own.get_config_value(key).as_ref() != Some(value)
-        });
+        let is_elsewhere = given.iter().any(|it| ENDPOINTS.contains(&it.0) && !own.contains(it));
         let has_keys =
             has(AmazonS3ConfigKey::AccessKeyId) && has(AmazonS3ConfigKey::SecretAccessKey);
         if is_elsewhere && !has_keys {
@@ -131,10 +133,24 @@ impl Location {
                  set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for this one"
             )));
         }
-        let base = if is_elsewhere { AmazonS3Builder::new() } else { own };
-        let builder = given.into_iter().fold(base, |all, (key, value)| all.with_config(key, value));
+        // A session token belongs to its keys, so credentials are taken whole or not at all.
+        own.retain(|(key, _)| !(is_elsewhere || has_keys && *key == AmazonS3ConfigKey::Token));
+        let all = own.into_iter().chain(given);
+        let builder =
+            all.fold(AmazonS3Builder::new(), |all, (key, value)| all.with_config(key, value));
         Ok(builder.with_bucket_name(bucket))
     }
+}
+
+type Settings = Vec<(AmazonS3ConfigKey, String)>;
+
+/// Those in the environment of this process.
+fn own_settings() -> Settings {
+    let setting = |(name, value): (OsString, OsString)| {
+        let name = name.to_str().filter(|it| it.starts_with("AWS_"))?.to_ascii_lowercase();
+        Some((name.parse().ok()?, value.into_string().ok()?))
+    };
+    std::env::vars_os().filter_map(setting).collect()
 }
 
 /// A bucket's name and a region become parts of a host's name, and must not lead to another host.
@@ -190,7 +206,8 @@ mod tests {
 
     /// The session token that would be sent, by a node that has one for its own store.
     fn token_sent(bucket: &str, settings: &[(&str, &str)]) -> Result<Option<String>> {
-        let own = AmazonS3Builder::new().with_endpoint("https://own").with_token("the node's");
+        let own = [(ENDPOINTS[0], "https://own"), (AmazonS3ConfigKey::Token, "the node's")];
+        let own = own.map(|(key, value)| (key, value.into())).into();
         let s3_settings = settings.iter().map(|&(name, it)| (name.into(), it.into())).collect();
         let builder = Location { url: "s3://b".into(), s3_settings }.builder(own, bucket)?;
         Ok(builder.get_config_value(&AmazonS3ConfigKey::Token))
@@ -200,6 +217,7 @@ mod tests {
     fn a_client_can_have_neither_a_file_nor_the_credentials_of_a_node_sent_elsewhere() {
         assert!(token_sent("b", &[("AWS_ENDPOINT", "https://own")]).unwrap().is_some());
         let keys = [("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")];
+        assert_eq!(token_sent("b", &keys), Ok(None), "it belongs to other keys");
         for endpoint in ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"] {
             let elsewhere = (endpoint, "https://other");
             assert!(token_sent("b", &[elsewhere]).is_err());
