@@ -88,6 +88,8 @@ impl Destination {
             return Err(self.overtaken());
         }
         checked?;
+        let listed = self.paths_in(manifest).map(|(path, _)| path);
+        self.require_right_to_delete(listed.chain(unlisted.keys().cloned()))?;
         let mode = match previous {
             _ if lock.is_some() => PutMode::Overwrite,
             Some(previous) => PutMode::Update(UpdateVersion {

@@ -184,6 +184,7 @@ impl Destination {
 
     pub(crate) async fn write(&self, path: &Path, bytes: Bytes) -> Result<ETags> {
         let written = self.repeating(path, || self.uploads.put(path, bytes.clone().into())).await?;
+        self.share_folders_of(path);
         Ok(etag_of(path, written.e_tag))
     }
 

@@ -46,6 +46,7 @@ mod manifest;
 mod merge;
 mod part;
 mod part_file;
+mod permissions;
 mod restore;
 mod touches;
 mod worker;
