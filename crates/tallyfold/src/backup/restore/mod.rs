@@ -40,6 +40,8 @@ use super::{
 };
 use crate::{connect, shell::show::count};
 
+/// So many statements of one run may go unanswered.
+const LOST_REPLIES: u32 = 8;
 const DISTURBED: &str =
     "a table was changed while it was being restored, perhaps by another restore";
 
@@ -125,6 +127,8 @@ pub(super) struct Restore {
     marker: Marker,
     /// Whether the cluster may have the marker.
     is_unfinished: Cell<bool>,
+    /// Whether the last statement has failed for want of a gateway's verdict.
+    has_lost_reply: Cell<bool>,
     /// Known once the files have been checked.
     twins: OnceCell<Twins>,
     jobs: usize,
@@ -179,6 +183,7 @@ impl Restore {
             regions: manifest.regions_in(present),
             marker,
             is_unfinished: Cell::new(false),
+            has_lost_reply: Cell::new(false),
             twins: OnceCell::new(),
             deferred_retentions: defer_retentions(&mut manifest),
             kept_taken: RefCell::new(
@@ -228,20 +233,7 @@ impl Restore {
             }
             Err(flaws) => return self.unmark().await.and(Err(flaws)),
         }
-        let mut waiting = Vec::from_iter(&self.manifest.tables);
-        waiting.retain(|table| present.tables.iter().all(|it| it.spec.name != table.spec.name));
-        let finishing = async {
-            for statement in superseded.iter().flat_map(|it| it.statements_to_abandon(present)) {
-                self.execute(&statement).await?;
-            }
-            self.create_tables(&waiting, present).await?;
-            let present = self.marked_inventory().await?;
-            let begun = begun_in(&present, &waiting, |table| self.temporary_name(table))?;
-            self.fill_tables(&waiting).await?;
-            self.publish(&waiting, &Vec::from_iter(begun.iter().map(|it| it.id))).await?;
-            self.unmark().await
-        };
-        let Err(error) = finishing.await else { return Ok(()) };
+        let Err(error) = self.finish(present, &superseded).await else { return Ok(()) };
         if self.give_way_to_rival(&error).await.unwrap_or(false) {
             bail!(
                 "{error:#}\nAnother run has finished this restore meanwhile, or it was abandoned."
@@ -250,11 +242,55 @@ impl Restore {
         bail!("{error:#}\nRun this again to finish. It never counts a row twice.")
     }
 
+    /// A statement whose reply is lost may or may not have run. So it then reads the catalog, and goes on from
+    /// there as a second run would, but without filling the tables again.
+    async fn finish(&self, present: &Manifest, superseded: &[Marker]) -> Result<()> {
+        let (mut present, mut filled) = (present.clone(), Vec::new());
+        let mut retries = 0..LOST_REPLIES;
+        while let Err(error) = self.complete(&present, superseded, &mut filled).await {
+            if !self.has_lost_reply.take() || retries.next().is_none() {
+                return Err(error);
+            }
+            present = self.marked_inventory().await.or(Err(error))?;
+        }
+        self.unmark().await
+    }
+
+    /// Fills the tables that do not have their names yet, unless they are among the `filled`, and publishes them.
+    async fn complete(
+        &self,
+        present: &Manifest,
+        superseded: &[Marker],
+        filled: &mut Vec<TableId>,
+    ) -> Result<()> {
+        let mut waiting = Vec::from_iter(&self.manifest.tables);
+        self.require_free_names(present, superseded)?;
+        waiting.retain(|table| present.tables.iter().all(|it| it.spec.name != table.spec.name));
+        for marker in superseded.iter().filter(|it| it.found_in(present).is_some()) {
+            for statement in marker.statements_to_abandon(present) {
+                self.execute(&statement).await?;
+            }
+        }
+        self.create_tables(&waiting, present).await?;
+        let present = self.marked_inventory().await?;
+        let begun = begun_in(&present, &waiting, |table| self.temporary_name(table))?;
+        let ids = Vec::from_iter(begun.iter().map(|it| it.id));
+        if !ids.iter().all(|id| filled.contains(id)) {
+            self.fill_tables(&waiting).await?;
+            filled.clone_from(&ids);
+        }
+        self.publish(&waiting, &ids).await
+    }
+
     /// Leaves the marker, unless a rival run has, and gives what the cluster then holds.
     async fn mark(&self) -> Result<Manifest> {
-        match self.execute(&self.marker.statement_to_create()).await {
-            Err(error) if !is_name_taken(&error) => Err(error),
-            _ => Ok(self.admin.inventory().await?.manifest),
+        let mut retries = 0..LOST_REPLIES;
+        loop {
+            match self.execute(&self.marker.statement_to_create()).await {
+                Err(_) if self.has_lost_reply.take() && retries.next().is_some() => {}
+                Err(error) if !is_name_taken(&error) => return Err(error),
+                _ => return Ok(self.admin.inventory().await?.manifest),
+            }
         }
     }
 
@@ -307,7 +343,9 @@ impl Restore {
     }
 
     async fn execute(&self, sql: &str) -> Result<()> {
-        self.admin.execute(sql).await.with_context(|| sql.to_owned())
+        let outcome = self.admin.execute(sql).await;
+        self.has_lost_reply.set(outcome.as_ref().is_err_and(|error| !is_refusal(error)));
+        outcome.with_context(|| sql.to_owned())
     }
 }
 
