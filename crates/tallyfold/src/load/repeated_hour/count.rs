@@ -21,7 +21,7 @@ use crate::load::piece::{Piece, Rows};
 /// The same rows in pieces that know their [`Turn`], if each series begins with a `first` hour.
 pub fn counted(rows: Box<dyn Rows>, first: Option<Hour>) -> Box<dyn Rows> {
     let Some(first) = first else { return rows };
-    let line = Line { waiting: Mutex::default(), count: Mutex::new(Count::new(first)) };
+    let line = Line { first, waiting: Mutex::default(), count: Mutex::new(Count::new(first)) };
     Box::new(Counted { rows, line: Arc::new(line) })
 }
 
@@ -31,6 +31,7 @@ struct Counted {
 }
 
 struct Line {
+    first: Hour,
     waiting: Mutex<VecDeque<Arc<Waiting>>>,
     count: Mutex<Count>,
 }
@@ -42,10 +43,12 @@ struct Waiting {
     hours: OnceLock<HashMap<(u64, String), Verdict>>,
 }
 
-struct Repeated {
-    time: Time,
-    column: String,
-    has_known_series: bool,
+pub(super) struct Repeated {
+    pub time: Time,
+    pub column: String,
+    pub has_known_series: bool,
+    /// See [`super::order::Night::may_share`].
+    pub may_share: bool,
     /// The time in its row's primary key, if that is another column. Only then may rows share this one.
     key_micros: Option<i64>,
 }
@@ -99,7 +102,8 @@ impl Waiting {
                     let time = reading.time(nth, micros, &name, series.as_deref())?;
                     let (column, has_known_series) = (name.clone(), series.is_some());
                     let key_micros = key_time.and_then(|it| reading.micros(nth, it));
-                    all.push(Repeated { time, column, has_known_series, key_micros });
+                    let may_share = key_time.is_some() && file.series.is_none();
+                    all.push(Repeated { time, column, has_known_series, may_share, key_micros });
                 }
             }
             Ok(all)
@@ -117,6 +121,24 @@ impl Turn {
         if read.body.len() == self.own.piece.body.len() {
             _ = self.own.times.set(Ok(Vec::new()));
         }
+    }
+
+    /// Whether its rows cannot be read ahead.
+    pub fn is_of_pipe(&self) -> bool {
+        self.piece().dialect.repeated_hours.get().is_some_and(RepeatedHours::is_of_pipe)
+    }
+
+    pub(super) fn piece(&self) -> &Piece {
+        &self.own.piece
+    }
+
+    pub(super) fn first(&self) -> Hour {
+        self.line.first
+    }
+
+    /// Its repeated times, once it has been read.
+    pub(super) fn repeated(&self) -> &[Repeated] {
+        self.own.times.get().and_then(|it| it.as_deref().ok()).unwrap_or_default()
     }
 
     pub(super) fn hour_at(&self, file: &RepeatedHours, place: u64, column: String) -> Result<Hour> {
@@ -246,7 +268,13 @@ mod tests {
         let mut count = Count::new(first);
         let hours = rows.map(|(micros, key_micros)| {
             let time = Time { place: 0, micros, is_repeated: true, series: 7 };
-            let time = Repeated { time, column: "ts".into(), has_known_series: true, key_micros };
+            let time = Repeated {
+                time,
+                column: "ts".into(),
+                has_known_series: true,
+                may_share: false,
+                key_micros,
+            };
             count
                 .hour_of(&time, false)
                 .map_or('?', |it| if it == Hour::Earlier { 'E' } else { 'L' })

@@ -3,11 +3,12 @@
 //! The [order] of a file's rows may show which of the two hours a time is in. The rows that show it may
 //! lie in other batches, so a file that turns out to have such a time is read a second time. Where the
 //! order shows nothing, and in a pipe, `--repeated-hour` must say it, and the rows are [counted](count)
-//! as they come. In a file, a time that the count would only guess is placed by its neighbours, or refused.
+//! as they come. A time that the count would only guess is placed by its neighbours, or refused, for which a [pipe] waits.
 //! Neither way depends on where batches are cut, or on which of them are saved already.
 
 mod count;
 mod order;
+mod pipe;
 
 use std::{
     cell::RefCell,
@@ -31,8 +32,11 @@ use indicatif::ProgressBar;
 use jiff::{Timestamp, tz::TimeZone};
 use tallyfold_model::{ColumnType, time::HOUR};
 
-pub use self::count::{Turn, counted};
 use self::order::{Night, Time};
+pub use self::{
+    count::{Turn, counted},
+    pipe::held_back,
+};
 use super::{
     content::{self, Content},
     cutter::Filling,
@@ -148,13 +152,17 @@ impl RepeatedHours {
             }
             (None, Some(turn), _) => return turn.hour_at(self, place, name),
             (.., Some(failure)) => bail!("the rows that would settle it are unsound: {failure:#}"),
-            _ if self.file.is_none() => "a pipe cannot be read ahead to see which is meant",
+            _ if self.is_of_pipe() => "a pipe cannot be read ahead to see which is meant",
             _ => "the rows' order does not show which is meant",
         };
         bail!(
             "{why}. Say with --repeated-hour which hour each series has first, and with --series which \
              columns tell them apart, or {WRITE_OFFSET}"
         )
+    }
+
+    fn is_of_pipe(&self) -> bool {
+        self.file.is_none()
     }
 
     fn find(&self, dialect: &Arc<Dialect>, zone: &TimeZone) -> Found {

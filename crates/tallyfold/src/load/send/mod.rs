@@ -23,6 +23,7 @@ use super::{
     key_order::{InFlight, Keys, key_columns},
     piece::Rows,
     ready::{Ready, Standing},
+    repeated_hour::{Turn, held_back},
     repeated_keys::RepeatedKeys,
     totals::Totals,
 };
@@ -160,6 +161,7 @@ impl<'a> Load<'a> {
                 let span = known.spans.get(&start).cloned();
                 let (mut halves, given_up) = (known.halves(start).to_vec(), given_up.clone());
                 let key = key.clone();
+                let turn = cut.as_ref().ok().and_then(|(piece, _)| piece.turn.clone());
                 let check = move || -> Result<_> {
                     let (piece, has_regular_end) = cut?;
                     if let Some((lost, file)) = given_up.filter(|_| piece.rows.end == start + 1) {
@@ -173,12 +175,18 @@ impl<'a> Load<'a> {
                     }
                     Ok(all)
                 };
-                if sender.blocking_send(spawn_blocking(check)).is_err() {
+                if sender
+                    .blocking_send((turn.filter(Turn::is_of_pipe), spawn_blocking(check)))
+                    .is_err()
+                {
                     break;
                 }
             }
         });
-        let checked = stream::poll_fn(move |cx| receiver.poll_recv(cx)).then(async |it| it.await?);
+        let checked = stream::poll_fn(move |cx| receiver.poll_recv(cx));
+        let checked =
+            checked.then(async |(turn, it)| (turn, it.await.unwrap_or_else(|it| Err(it.into()))));
+        let checked = held_back(checked);
         checked.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten()
     }
 

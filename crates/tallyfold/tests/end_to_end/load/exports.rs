@@ -79,6 +79,20 @@ async fn a_repeated_hour_is_the_same_across_batches_in_a_pipe_and_in_a_grown_fil
     let piped = cluster.run(&["load", "t", ZONE, EARLIER, "--series=meter"], until(17).as_bytes());
     assert!(piped.status.success(), "{}", text(&piped.stderr));
     has_only_true_times(&cluster, meters * 11).await;
+
+    // A meter that lacks a whole hour never turns back, so its other hour is refused unless it is the first.
+    for (gap, rows) in [(8..12, 0), (12..16, meters * 11 - 4)] {
+        new_table(&cluster, "").await;
+        let all = (6..17).flat_map(|at| (0..meters).map(move |it| (it, at)));
+        let text = night(all.filter(|(meter, at)| *meter != 7 || !gap.contains(at)));
+        let piped = cluster.run(&["load", "t", ZONE, EARLIER, "--series=meter"], text.as_bytes());
+        assert_eq!(piped.status.success(), rows > 0, "{piped:?}");
+        let saved = cluster.rows("SELECT count(*) FROM t").await[0][0].as_u64().unwrap();
+        assert_eq!(saved, rows);
+        if rows > 0 {
+            has_only_true_times(&cluster, rows).await;
+        }
+    }
 }
 
 #[tokio::test]
