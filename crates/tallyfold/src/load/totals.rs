@@ -1,7 +1,7 @@
 //! A line of totals below or above a table, which fits its columns and would double their sums.
 //!
-//! In a small file a reading may be the sum of those above it by chance, as in 1, 2, 3. So a sum of
-//! two counts only if it is too exact for that, or if its row is labelled or lacks the others' time.
+//! In a small file a reading may be the sum of those above it by chance. So a sum of two counts only if it is too
+//! exact for that, if its row lacks the others' time, or if it has a text of its own and the rows do not count 1, 2, 3.
 
 use anyhow::{Result, bail, ensure};
 use arrow::{
@@ -39,6 +39,8 @@ const LABELS: [&str; 14] = [
 const LABELLED_ROWS: usize = 256;
 /// A footer has at most so many rows, and at most half of a batch's.
 const LONGEST_FOOTER_ROWS: usize = 8;
+/// An id is taken to be the sum of fewer others by chance.
+const FEWEST_TERMS_OF_AN_ID: u64 = 6;
 
 /// What is known of each column from the rows so far.
 #[derive(Default)]
@@ -66,6 +68,8 @@ struct Sum {
     /// How far it is off, as a part of itself.
     error: f64,
     is_largest: bool,
+    /// Whether it is as far above the largest as that is above the rest, as in 1, 2, 3.
+    counts_on: bool,
 }
 
 /// Fails if a new file's first row would be taken for a total if it stood below the others. Of a long file
@@ -146,7 +150,9 @@ impl Totals {
                     let (error, terms) = ((above.sum - value) / value, above.terms);
                     let may_have_rest = are_missing && is_largest && (-1.0..0.0).contains(&error);
                     let error = if may_have_rest { 0.0 } else { error.abs() };
-                    let sum = Sum { row, column, value, terms, error, is_largest };
+                    let counts_on =
+                        (value.abs() - 1.5 * above.largest).abs() <= 1e-9 * above.largest;
+                    let sum = Sum { row, column, value, terms, error, is_largest, counts_on };
                     sums.extend((error <= 0.01).then_some(sum));
                     above.largest = above.largest.max(value.abs());
                 }
@@ -170,8 +176,21 @@ impl Totals {
         let tolerance = |it: &Sum| if it.terms >= 12 && it.is_largest { 1e-3 } else { 1e-9 };
         let exact = || sums.iter().filter(|it| it.error <= tolerance(it));
         let terms = exact().map(|it| it.terms).max().unwrap_or(0);
+        let differs = |it: &ArrayRef| row == 0 || *it.slice(row, 1) != *it.slice(row - 1, 1);
+        let has_own_text = values.iter().any(|it| it.data_type() == &DataType::Utf8 && differs(it));
+        // A total has its label, or nothing, where a reading has its id.
+        let has_own = |is_kind: fn(&DataType) -> bool| {
+            values[1..].iter().any(|it| is_kind(it.data_type()) && it.is_valid(row))
+        };
+        let may_be_id = values[0].data_type().is_integer()
+            && !has_own_text
+            && has_own(DataType::is_temporal)
+            && has_own(DataType::is_numeric);
         let is_no_chance = exact().any(|it| {
-            it.terms >= 3 && it.is_largest || it.terms >= 2 && significant_digits(it.value) >= 4
+            let is_short_id = may_be_id && it.column == 0 && it.terms < FEWEST_TERMS_OF_AN_ID;
+            let has_enough_terms = it.terms >= 3 || it.terms == 2 && has_own_text && !it.counts_on;
+            has_enough_terms && it.is_largest && !is_short_id
+                || it.terms >= 2 && significant_digits(it.value) >= 4
         });
         // To the left of its sums, a total has no name, no time, or the time at which the table begins.
         let is_odd = columns.take(sums[sums.len() - 1].column).any(|(array, above)| {

@@ -248,15 +248,13 @@ impl Times {
             },
             None => offset_at(&word, clock, zone, hour)?,
         };
-        ensure!(
-            clock
-                .checked_sub(SignedDuration::from_secs(offset.seconds().into()))
-                .is_ok_and(|it| it.year() > 0),
-            "{word:?} in {} lies outside the years 1 to 9999 in UTC. If it stands for no time, add \
-             --null '{word}', or else write a Z after it",
-            zone.0
-        );
-        Ok(format!("{clock}{offset}").into())
+        let in_utc = clock.checked_sub(SignedDuration::from_secs(offset.seconds().into()));
+        // The first and the last day stand for "always", and stay the first and the last where a zone moves them out.
+        Ok(match in_utc.map(|it| it.year()) {
+            Err(_) => "9999-12-31T23:59:59.999999Z".into(),
+            Ok(0) if clock.year() == 1 => "0001-01-01T00:00:00Z".into(),
+            Ok(_) => format!("{clock}{offset}").into(),
+        })
     }
 }
 

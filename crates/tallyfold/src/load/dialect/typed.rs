@@ -88,7 +88,11 @@ impl Dialect {
             let clock = clock_at(SignedDuration::from_secs(ticks.div_euclid(per_second)))?;
             let offset = offset_at(&clock, clock, zone, &|zone| hour_at(row, to.name, zone))?;
             let shift = -i64::from(offset.seconds()) * per_second;
-            ticks.checked_add(shift).context("the time is out of range")
+            let instant = ticks.checked_add(shift).context("the time is out of range")?;
+            // As in a text, a zone moves no time out of the years 1 to 9999.
+            let [first, end] =
+                [-62_135_596_800, 253_402_300_800].map(|it| per_second.saturating_mul(it));
+            anyhow::Ok(if clock.year() > 0 { instant.clamp(first, end - 1) } else { instant })
         };
         let instants = (first_row..).zip(ticks.as_primitive::<Int64Type>()).map(|(row, ticks)| {
             ticks.map(|ticks| in_zone(row, ticks).with_context(|| place(row))).transpose()
