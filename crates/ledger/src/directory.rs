@@ -240,7 +240,7 @@ impl Ledger {
             let is_due = all.any(|(owners, &gap)| {
                 owners.is_some_and(|it| gaps.taken(table, &it, gap).is_some())
             });
-            Ok(is_due.then_some(gaps))
+            Ok(is_due.then(|| gaps.clone()))
         };
         match self.0.read_at_length(self.0.furthest(), read).await? {
             Some(gaps) => self.change_keys(table, KeyChange::HandOverGaps(gaps)).await.map(Some),

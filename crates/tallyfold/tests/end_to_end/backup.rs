@@ -6,6 +6,7 @@ mod holds;
 mod increments;
 mod keys;
 mod mishaps;
+mod regions;
 mod renames;
 mod restored;
 mod states;
