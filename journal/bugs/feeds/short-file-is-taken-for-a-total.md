@@ -6,8 +6,8 @@
 
 **Cause.** [A sum of three](load-counts-a-short-total.md) in any one column was enough, even in one of ids.
 
-**Fix.** If a row has another time than the one above, and a number to the right of its sums, it takes six terms, or three and four significant digits. The cost is that a short total with its own time, an unknown label and such a number is saved.
+**Fix.** A sum of under six terms is passed if it is an integer in the first column, where a total has its label, and its row has a time, another number, and no text of its own. Any other column that is a sum still stops the load. The cost is that a total is saved if it has all those marks of a reading.
 
-**Test.** The case.
+A first fix passed any row with its own time and a number to the right of its sums. It was undone, since an independent check found that it saved a labelled total (`feeds/short-total-with-a-time-is-saved`).
 
-**That fix was undone, so this is open.** A further independent check found that it saved a total with a time and a further number (`feeds/short-total-with-a-time-is-saved`), and still refused other ids (`feeds/id-is-still-taken-for-a-total`). A wrong row is worse than a refusal that a flag ends.
+**Test.** The case, and `feeds/id-is-still-taken-for-a-total`.

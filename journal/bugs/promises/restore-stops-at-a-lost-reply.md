@@ -8,6 +8,6 @@ broken promise · one fault · P46, D66
 
 **Cause.** crates/tallyfold/src/backup/restore/publish.rs:76 sends each of its last statements at most once.
 
-**Fix.** It is open. This has been proposed: After an unknown outcome, read the catalog and go on as a second run does.
+**Fix.** After an unknown outcome it reads the catalog at any gateway, and goes on as a second run would, up to eight times. It does not fill the same tables again. It costs nothing otherwise.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_restore_ends_well_whichever_statement_loses_its_reply`.

@@ -8,6 +8,9 @@ broken promise · plain use · P54, P46
 
 **Cause.** A backup records no region. crates/backup/src/restore/coordinator.rs:299 enters every producer in the gateway's region, and crates/ledger/src/rules/homes/mod.rs:187 makes that its home, which never changes region.
 
-**Fix.** It is open. This has been proposed: Record each batch's region, and restore it there, or else wherever there is room. Let a restored producer's first live batch choose its home.
+**Fix.** The manifest names each partition's region, and a restored batch counts as having entered there, so its producer gets its home there too. Regions that the cluster lacks are dealt to those that the backup does not name. A batch that a full disk refuses goes to another region, and takes its keys along. That is all that a backup of an earlier release gets, since it names no region.
 
-**Test.** The case, which is expected to fail.
+To give restored producers no home until their first live batch was rejected: the restored rows of one `cluster_by` value would then lie in every partition.
+The cost is that restored rows cross between regions once. The main job has no restore.
+
+**Test.** The case, and `backup::regions` in `end_to_end`.

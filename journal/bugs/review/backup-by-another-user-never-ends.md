@@ -8,6 +8,6 @@ broken promise · plain use · P53, D64, D65
 
 **Cause.** Workers make `tables/` and its folders with their own umask, and crates/backup/src/completion.rs:153 deletes in them as the command's user. Neither the unit nor docs/backup.md provides for that.
 
-**Fix.** It is open. This has been proposed: Have the command make those folders, with the destination's group and mode. Or refuse before the first manifest unless it can delete there, and name the user to run it as.
+**Fix.** Whoever writes a file gives the folders above it the destination's group and mode, unless the destination is sticky. A backup that still could not delete in one of its folders stops before it writes a manifest, and names the ways in. It costs a few `stat` calls for each file.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_new_folder_is_as_open_as_the_destination_unless_that_is_sticky`.

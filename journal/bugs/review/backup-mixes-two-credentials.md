@@ -8,6 +8,6 @@ broken promise · unusual use · P53, D66
 
 **Cause.** crates/backup/src/location.rs:132 lays the given settings over the node's own, one by one, and `object_store` sends any token that it has. From reading, the node's `AWS_REGION` likewise beats a given `AWS_DEFAULT_REGION`.
 
-**Fix.** It is open. This has been proposed: If keys are given, take no part of the node's credentials. Resolve the region before it is forwarded.
+**Fix.** Keys that are given replace the node's session token too, and a given `AWS_DEFAULT_REGION` beats the node's region. It costs nothing.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and the unit test in `location.rs`.

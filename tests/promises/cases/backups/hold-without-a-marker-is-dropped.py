@@ -1,6 +1,6 @@
 """P54, D66: a restore keeps the snapshot that it holds, also if its first statement never reached the cluster.
 
-A table is purged by mistake, and the scheduled backup runs before the restore is run again. CONTROL=1 loses the second statement.
+A table is purged by mistake, and the scheduled backup runs before the restore is run again. CONTROL=1 lets the first statement through.
 """
 import itertools
 
@@ -15,7 +15,7 @@ def _():
         c.sql("CREATE TABLE t AS SELECT 7 AS wh")
         must(c, "backup", "--to", folder)
         c.sql("DROP TABLE t PURGE")
-        url = relay(spare, lambda path, _: path == "/v1/query" and next(statements) == int(CONTROL))
+        url = relay(spare, lambda path, _: path == "/v1/query" and next(statements) >= int(CONTROL))
         assert tool(spare, "restore", "--from", folder, url=url)[0] == 1
         assert "kept for a restore" in must(c, "backup", "--to", folder)
 

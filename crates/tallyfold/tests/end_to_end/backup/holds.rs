@@ -15,7 +15,11 @@ use crate::{harness::Cluster, relay::relay};
 
 /// Runs a restore that ends once the cluster has carried out a statement with these words.
 pub(super) fn interrupt(cluster: &Cluster, folder: &Path, words: &'static str) {
-    let url = relay(cluster.node(0).http, move |request| !request.contains(words));
+    let mut is_alive = true;
+    let url = relay(cluster.node(0).http, move |request| {
+        is_alive &= !request.contains(words);
+        is_alive
+    });
     let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
     assert!(!command.arg(folder).output().unwrap().status.success());
 }

@@ -357,11 +357,7 @@ async fn an_interrupted_restore_takes_only_its_own_tables_for_restored() {
     cluster.ask("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t").await;
     back_up(&cluster, folder.path());
     cluster.ask("DROP VIEW total").await;
-    let url = relay(cluster.node(0).http, |request| !request.contains("CREATE MATERIALIZED"));
-    let interrupted = || {
-        let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
-        assert!(!command.arg(folder.path()).output().unwrap().status.success());
-    };
+    let interrupted = || super::holds::interrupt(&cluster, folder.path(), "CREATE MATERIALIZED");
     let forget = async || {
         cluster.client(0).ask(&QueryRequest::new("DROP VIEW total")).await.ok();
         cluster.ask("DROP TABLE t").await;
@@ -458,13 +454,19 @@ async fn tables_whose_names_are_too_long_for_a_folder_are_backed_up() {
 }
 
 #[tokio::test]
-async fn a_restore_whose_last_reply_is_lost_ends_well() {
+async fn a_restore_ends_well_whichever_statement_loses_its_reply() {
     let (cluster, folder) = small(1, &[]).await;
+    cluster.ask("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t").await;
     back_up(&cluster, folder.path());
-    cluster.ask("DROP TABLE t").await;
-    let url = relay(cluster.node(0).http, |request| !request.contains("DROP VIEW"));
-    succeeds(cluster.command(&["restore", "--url", &url, "--from"]).arg(folder.path()));
-    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
+    for words in ["CREATE VIEW", "OR REPLACE", "RENAME TO", "CREATE MATERIALIZED", "DROP VIEW"] {
+        cluster.ask("DROP VIEW total").await;
+        cluster.ask("DROP TABLE t").await;
+        let mut lost = Some(words);
+        let passes = move |request: &str| lost.take_if(|it| request.contains(*it)).is_none();
+        let url = relay(cluster.node(0).http, passes);
+        succeeds(cluster.command(&["restore", "--url", &url, "--from"]).arg(folder.path()));
+        assert_eq!(cluster.rows("SELECT * FROM total").await, json!([[3]]), "{words}");
+    }
 }
 
 #[tokio::test]
