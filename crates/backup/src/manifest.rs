@@ -20,8 +20,9 @@ use crate::Part;
 /// Formats 1 and 2 are still read. Neither says when columns were changed, and format 1 has no
 /// generations and no losses. Format 3 has no primary keys. Format 4 has nothing that needs version 11.
 /// Format 5 has nothing that needs version 12. It is no longer written, since the commands that know only
-/// that would delete the files of earlier backups.
-const FORMAT: u32 = 6;
+/// that would delete the files of earlier backups. Format 6 has nothing that needs version 13, and is still
+/// written for such backups, so that the release before can restore them.
+const FORMAT: u32 = 7;
 
 /// What the destination has called the contents of some files, by their paths, when those were known to be sound.
 pub type ETags = BTreeMap<String, String>;
@@ -287,7 +288,8 @@ impl Manifest {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let envelope = Envelope { format: FORMAT, checksum: self.checksum(), backup: self };
+        let format = if self.since() < Version::V13 { 6 } else { FORMAT };
+        let envelope = Envelope { format, checksum: self.checksum(), backup: self };
         serde_json::to_vec_pretty(&envelope).expect("a manifest is plain data")
     }
 

@@ -376,6 +376,19 @@ async fn an_interrupted_restore_takes_only_its_own_tables_for_restored() {
 }
 
 #[tokio::test]
+async fn a_backup_that_the_release_before_would_misread_has_a_format_that_it_refuses() {
+    let (cluster, folder) = small(1, &[]).await;
+    let format = || {
+        back_up(&cluster, folder.path());
+        let manifest = fs::read(folder.path().join("manifest.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["format"].take()
+    };
+    assert_eq!(format(), 6);
+    cluster.ask("CREATE TABLE reals (r REAL)").await;
+    assert_eq!(format(), 7);
+}
+
+#[tokio::test]
 async fn a_backup_of_the_first_format_is_restored() {
     let cluster = Cluster::start(1);
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/backup/format-1");
