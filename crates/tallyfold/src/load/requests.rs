@@ -33,6 +33,8 @@ impl Loader {
         let is_lost = self.given_up.as_ref().is_some_and(|it| it.has(batch));
         match self.put(batch, None, &no_rows, false).await?.outcome {
             Err(failure) if is_lost && is_refusal(&failure, Code::Conflict) => Ok(Mark::StaysTaken),
+            // A truncation has the ledger answer so for a batch that it does not list.
+            Ok(saved) if is_lost && saved.receipt.duplicate => Ok(Mark::StaysTaken),
             outcome => Ok(outcome.map(|_| Mark::Saved)?),
         }
     }

@@ -105,6 +105,7 @@ impl Load<'_> {
                 self.expired_rows.update(|rows| rows + expired_rows);
                 let tally = match duplicate {
                     true if is_removed => &self.removed_rows,
+                    true if tried.retries == 0 && self.is_given_up(ready) => &self.removed_rows,
                     // After a retry, a duplicate may be this run's own first attempt.
                     true if tried.retries == 0 || known.is_some() && replaced.is_none() => {
                         &self.old_rows
