@@ -16,8 +16,13 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::{
-    Partition, cluster::Cluster, mapping::lacks_its_time, progress::Progress, reader::Chunk,
-    scan::Scan, topic::Topic,
+    Partition,
+    cluster::{Appended, Cluster},
+    mapping::lacks_its_time,
+    progress::Progress,
+    reader::Chunk,
+    scan::Scan,
+    topic::Topic,
 };
 
 const NOTE_EVERY: Duration = Duration::from_secs(60);
@@ -154,10 +159,25 @@ impl Compaction {
 
     /// Notes that all is saved which the topic held at a time.
     pub async fn note_end(&self, time_ms: u64) -> Result<()> {
-        for (partition, _) in self.progress.all_saved() {
-            self.cluster.raise(&self.table, &self.producer(partition), time_ms).await?;
+        for (partition, end) in self.progress.all_saved() {
+            self.note_time(partition, (time_ms, end)).await?;
         }
         Ok(())
+    }
+
+    /// Notes the time at which a partition had some end, if the table itself has come so far. It may have been
+    /// restored from an older backup at any moment, and then has another time than the one that this moves on from.
+    async fn note_time(&self, partition: Partition, (time, end): (u64, u64)) -> Result<()> {
+        let (Self { cluster, topic, table, .. }, producer) = (self, self.producer(partition));
+        loop {
+            let noted = cluster.offset(table, &producer).await?;
+            if time <= noted
+                || cluster.offset(table, &topic.producer(partition)).await? < end
+                || cluster.advance(table, &producer, &(noted..time)).await? != Appended::Overtaken
+            {
+                return Ok(());
+            }
+        }
     }
 
     /// Takes the present end of each partition that awaits none, and notes the time of each end that has been saved.
@@ -167,10 +187,10 @@ impl Compaction {
             self.topic.stable_ends(&Vec::from_iter(saved.keys().copied())).await?
         {
             let awaited = *ends.entry(partition).or_insert((now, end));
-            if let Some((time, _)) =
+            if let Some(reached) =
                 [(now, end), awaited].into_iter().find(|it| it.1 <= saved[&partition])
             {
-                self.cluster.raise(&self.table, &self.producer(partition), time).await?;
+                self.note_time(partition, reached).await?;
                 ends.insert(partition, (now, end));
             }
         }
