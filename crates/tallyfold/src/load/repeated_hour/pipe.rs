@@ -1,6 +1,6 @@
 //! Holds a pipe's rows back while the hour that the count has given one of them may still prove a guess.
 //!
-//! A time is *lone* until its series has it again. A pipe cannot be read ahead, so the pieces from the first lone
+//! A time is *lone* until its series has it again, or turns its clock back. A pipe cannot be read ahead, so the pieces from the first lone
 //! time on wait until the night has passed. The night is then judged as a file's is, but only to refuse.
 
 use std::collections::{HashMap, VecDeque};
@@ -22,6 +22,8 @@ struct Nights {
     all: Vec<(String, Night)>,
     /// The place of each lone time that has not been judged, by its night, series and value.
     lone: HashMap<(usize, u64, i64), u64>,
+    /// The latest time of each night and series, or nothing once its clock has turned back.
+    clocks: HashMap<(usize, u64), Option<i64>>,
 }
 
 /// The same outcomes of a pipe's pieces, each as soon as its hours are sure. If one is not, the last is a refusal.
@@ -69,7 +71,11 @@ impl Nights {
             if self.lone.remove(&(at, time.series, time.micros)).is_none() {
                 self.lone.insert((at, time.series, time.micros), time.place);
             }
+            let clock = self.clocks.entry((at, time.series)).or_insert(Some(time.micros));
+            let goes_on = clock.is_some_and(|it| turn.first().step(it, time.micros) >= 0);
+            *clock = goes_on.then_some(time.micros);
         }
+        self.lone.retain(|&(at, series, _), _| self.clocks[&(at, series)].is_some());
         turn.repeated().len() as u64
     }
 
