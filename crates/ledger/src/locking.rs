@@ -90,7 +90,7 @@ pub struct Locker {
     ledger: Ledger,
     /// Drawn at each start. It is the upper half of its locks' numbers.
     number: u32,
-    /// The last time that a batch of each table was turned away, and when this gateway first saw that.
+    /// The last time that a write to each table was turned away, and when this gateway first saw that.
     refusals: Arc<Mutex<BTreeMap<TableId, (Snapshot, Instant)>>>,
 }
 
@@ -111,7 +111,7 @@ impl Locker {
         LockRequest { locker: self.clone(), asked: None }
     }
 
-    /// A batch that was turned away comes again with the next tick. No new lock is taken until then, so
+    /// A write that was turned away comes again with the next tick. No new lock is taken until then, so
     /// that a stream of transactions cannot starve it.
     fn tables_with_waiting_batches(&self) -> Vec<TableId> {
         let newest = self.ledger.0.state(|state| state.locks.clone());

@@ -50,7 +50,7 @@ pub struct Locks {
     pub held: BTreeMap<u64, (Snapshot, Vec<WriteSet>)>,
     /// The requests that have been turned away and will come again, oldest first.
     pub waiting: Vec<(u64, Vec<WriteSet>)>,
-    /// When a batch of each table was last turned away.
+    /// When a batch of each table was last turned away, or from version 13 on any other write.
     pub last_refusals: BTreeMap<TableId, Snapshot>,
     /// When a transaction last [overwrote](CheckedWrites::overwrites) rows of each table.
     pub last_overwrites: BTreeMap<TableId, Snapshot>,

@@ -243,12 +243,10 @@ impl State {
                     self.begin_keyed_floors(at)?;
                 }
             }
-            Change::Transact { steps, staged, .. }
-                if self.must_wait(at, &steps, &staged.commits) =>
-            {
-                return Ok(Done::CheckAgain);
-            }
             Change::Transact { steps, staged, now_micros } => {
+                if self.must_wait(at, &steps, &staged.commits) {
+                    return Ok(Done::CheckAgain);
+                }
                 self.transact(at, &steps, staged, now_micros, records)?;
             }
             Change::ReserveTableWithin { spec, now_micros, catalog_bytes } => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Result, Snapshot, Span, TableId};
+use tallyfold_model::{Result, Snapshot, Span, TableId, Version};
 
 use super::State;
 use crate::rules::{
@@ -32,7 +32,7 @@ impl State {
     }
 
     /// Whether a transaction must wait for another's lock, or for the next snapshot.
-    pub(super) fn must_wait(&self, at: Snapshot, steps: &[Step], commits: &[Commit]) -> bool {
+    pub(super) fn must_wait(&mut self, at: Snapshot, steps: &[Step], commits: &[Commit]) -> bool {
         let is_unchecked =
             |write: &WriteSet| checks(steps).all(|it| it.writes.table != write.table);
         let removed = steps.iter().filter_map(|step| match step {
@@ -44,19 +44,37 @@ impl State {
             }
             _ => None,
         });
-        let mut unchecked =
+        let unchecked =
             removed.chain(commits.iter().filter_map(|it| self.written_by(it))).filter(is_unchecked);
-        checks(steps).any(|it| self.locks.exclude(&it.writes, it.lock))
+        let checked = checks(steps).map(|it| (it.writes.clone(), it.lock));
+        let writes = Vec::from_iter(checked.chain(unchecked.map(|it| (it, None))));
+        self.is_locked_out(at, &writes)
             || self.changes_fold(steps, commits)
             || steps.iter().any(|step| {
                 matches!(step, Step::Advance { advance, .. }
                     if self.follows_in_log(at, advance.table, &advance.producer))
             })
-            || unchecked.any(|it| self.locks.exclude(&it, None))
             || commits.iter().any(|commit| {
                 is_unchecked(&WriteSet::during(commit.shard.table, None))
                     && self.follows_checked(at, commit)
             })
+    }
+
+    /// Whether others' locks keep a command from some writes, each of which may have a lock of its own. Locks on
+    /// different keys may overlap for ever, so the refusal is recorded, and gateways take no new ones for a while.
+    pub(super) fn is_locked_out(
+        &mut self,
+        at: Snapshot,
+        writes: &[(WriteSet, Option<u64>)],
+    ) -> bool {
+        let excluded = writes.iter().filter(|(it, own)| self.locks.exclude(it, *own));
+        let tables = Vec::from_iter(excluded.map(|(it, _)| it.table));
+        if self.membership.version.has(Version::V13) {
+            for &table in tables.iter().filter(|&&it| self.definitions.table(it).is_some()) {
+                Arc::make_mut(&mut self.locks).last_refusals.insert(table, at);
+            }
+        }
+        !tables.is_empty()
     }
 
     /// Fails if rows may have changed since a transaction's gateway has checked them.

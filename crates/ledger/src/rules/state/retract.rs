@@ -38,7 +38,7 @@ impl State {
     ) -> Result<Result<Done>> {
         if self.lacks_room_for(&retractions) {
             return Ok(Err(too_many_deletions()));
-        } else if self.may_retract(&retractions, records)? {
+        } else if !self.are_locked(at, &retractions) && self.may_retract(&retractions, records)? {
             retractions.into_iter().for_each(|it| self.add_tombstone(at, it, records));
             if self.is_extended() {
                 return Ok(Ok(Done::Changed(at)));
@@ -61,7 +61,10 @@ impl State {
         records: &mut impl Records,
     ) -> Result<Result<Done>> {
         let is_saved = self.find_open(parts.table(), parts.batch(), records)?.is_some();
-        if is_saved || !self.may_retract(&retractions, records)? {
+        if is_saved
+            || self.are_locked(at, &retractions)
+            || !self.may_retract(&retractions, records)?
+        {
             return Ok(Ok(Done::CheckAgain));
         } else if self.lacks_room_for(&retractions) {
             return Ok(Err(too_many_deletions()));
@@ -78,16 +81,19 @@ impl State {
         Ok(done)
     }
 
-    /// Whether these parts of a batch are sure to count still, it has gained no other, and no lock keeps it.
+    fn are_locked(&mut self, at: Snapshot, parts: &[Retraction]) -> bool {
+        let rows = |it: &Retraction| (WriteSet::during(parts[0].shard.table, times_of(it)), None);
+        self.is_locked_out(at, &Vec::from_iter(parts.iter().map(rows)))
+    }
+
+    /// Whether these parts of a batch are sure to count still, and it has gained no other.
     /// The first is of the batch itself. Others may be of those to which its rows have moved.
     fn may_retract(&self, parts: &[Retraction], records: &impl Records) -> Result<bool> {
         let Some(first) = parts.first() else { return Ok(false) };
         let (table, batch) = (first.shard.table, &first.tombstone.batch);
-        let counts = |Retraction { shard, tombstone, shared_rows }: &Retraction| {
-            // Rows in shared batches may have been given any times.
-            let times = tombstone.times.filter(|_| shared_rows.is_none());
+        let counts = |part @ Retraction { shard, tombstone, .. }: &Retraction| {
+            let times = times_of(part);
             self.tombstone_counts(*shard, tombstone)
-                && !self.locks.exclude(&WriteSet::during(table, times), None)
                 && !self.is_being_folded(table, times)
                 && self.removals.last_truncation(table) <= tombstone.saved_at
                 // Until a tombstone is recorded, it has the snapshot through which its sender has searched.
@@ -229,4 +235,9 @@ impl State {
             self.retracted.of_mut(shard).count(table, Tombstone { snapshot: at, ..tombstone });
         records.add_tombstone(shard, record);
     }
+}
+
+/// Rows in shared batches may have been given any times.
+fn times_of(part: &Retraction) -> Option<TimeSpan> {
+    part.tombstone.times.filter(|_| part.shared_rows.is_none())
 }
