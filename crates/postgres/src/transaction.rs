@@ -108,7 +108,9 @@ impl Transaction {
             .chain(self.last_write.iter().map(|it| &it.request.sql))
             .map(String::len);
         let rows = self.cursors.values().map(Cursor::bytes);
-        self.writes.steps().bytes() + saved.chain(texts).chain(rows).sum::<usize>()
+        self.writes.steps().bytes()
+            + self.writes.unreserved_bytes()
+            + saved.chain(texts).chain(rows).sum::<usize>()
     }
 
     /// Whether it was opened by `BEGIN`.
@@ -192,7 +194,7 @@ impl Transaction {
             settings: settings.clone(),
             statements_run: self.statements_run,
             portals_bound: self.portals_bound,
-            bytes: settings.bytes() + self.writes.steps().bytes(),
+            bytes: settings.bytes() + self.writes.steps().bytes() + self.writes.unreserved_bytes(),
         });
         Ok(())
     }

@@ -8,6 +8,6 @@ broken promise · unusual use · D13, P6
 
 **Cause.** Idle transactions keep the budget of buffers for as long as they like (crates/node/src/writes/insert.rs:23). A statement that finds none stages its rows at once (insert.rs:137), so each row becomes a batch, and counts against `MOST_BATCHES`.
 
-**Fix.** It is open. This has been proposed: Let each transaction buffer some kilobytes outside that budget, and have idle ones stage their rows when it runs short.
+**Fix.** A transaction keeps up to 32 KiB of rows for which the budget of buffers has no space, and they count as its session's memory. Idle transactions still keep what they have. While they have it all, another can write about 128 MiB.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `starving::a_transaction_gathers_rows_without_a_budget`.

@@ -160,7 +160,7 @@ impl SqlProducer {
 
 impl Intake {
     /// Memory for rows that a transaction holds back, to make fewer and larger batches of them.
-    /// If there is none, it must stage them at once.
+    /// If there is none, it must stage all but a few at once.
     pub fn reserve_buffer(&self, bytes: usize) -> Option<Reservation> {
         self.0.buffers.try_reserve(bytes)
     }

@@ -20,14 +20,14 @@ const SMALL_PIECE_BYTES: usize = 64 << 10;
 pub(super) struct Buffer {
     pieces: Vec<Arc<Piece>>,
     bytes: usize,
-    /// Whether it has rows for which the gateway's budget had no space.
-    is_over_budget: bool,
+    /// Those of them for which the gateway's budget had no space.
+    unreserved_bytes: usize,
 }
 
 struct Piece {
     rows: RecordBatch,
     bytes: usize,
-    _reservation: Option<Reservation>,
+    reservation: Option<Reservation>,
 }
 
 impl Buffer {
@@ -35,8 +35,8 @@ impl Buffer {
         self.bytes
     }
 
-    pub fn is_over_budget(&self) -> bool {
-        self.is_over_budget
+    pub fn unreserved_bytes(&self) -> usize {
+        self.unreserved_bytes
     }
 
     /// Whether it has enough rows for a batch.
@@ -56,13 +56,14 @@ impl Buffer {
             last.bytes < SMALL_PIECE_BYTES && last.rows.num_rows() <= rows.num_rows()
         }) {
             self.bytes -= last.bytes;
+            self.unreserved_bytes -= if last.reservation.is_none() { last.bytes } else { 0 };
             rows = joined(table, [&last.rows, &rows])?;
         }
         let bytes = batch_bytes(&rows);
         let reservation = intake.reserve_buffer(bytes);
         self.bytes += bytes;
-        self.is_over_budget |= reservation.is_none();
-        self.pieces.push(Arc::new(Piece { rows, bytes, _reservation: reservation }));
+        self.unreserved_bytes += if reservation.is_none() { bytes } else { 0 };
+        self.pieces.push(Arc::new(Piece { rows, bytes, reservation }));
         Ok(())
     }
 

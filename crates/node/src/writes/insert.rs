@@ -21,6 +21,8 @@ use crate::{Caller, Front, activity::Listing, ask::before};
 const BATCHES_IN_FLIGHT: usize = 3;
 /// Between statements a table's rows take no more memory than this, however long the client waits.
 const IDLE_BUFFER_BYTES: usize = 1 << 20;
+/// A transaction keeps so much even if idle ones have all of the gateway's budget, or each of its rows would be a batch.
+const MOST_UNRESERVED_BYTES: usize = 32 << 10;
 /// Rows are checked in slices of this many values, counting the NULLs of the columns that they lack.
 const VALUES_A_SLICE: usize = 1 << 18;
 /// The defaults that a slice is given take about this much at most.
@@ -134,7 +136,8 @@ impl Front {
                 let buffer = pending.buffers.entry(lineage.clone()).or_default();
                 buffer.push(checked, &table.spec, &self.intake)?;
                 // Updated rows are in hand anyway, and all their lineages are staged together below.
-                let is_due = buffer.is_full() || buffer.is_over_budget() && !lineage.is_inherited();
+                let is_due = buffer.is_full()
+                    || buffer.unreserved_bytes() > MOST_UNRESERVED_BYTES && !lineage.is_inherited();
                 Vec::from_iter(is_due.then_some(lineage))
             } else {
                 let large = pending.buffers.iter().filter(|(_, it)| it.bytes() > IDLE_BUFFER_BYTES);
@@ -147,8 +150,10 @@ impl Front {
                 staging.push_back(before(request.deadline(), batch));
             }
         }
-        if pending.buffers.values().any(Buffer::is_over_budget) {
-            self.stage_buffers(writes, table.id, request).await?;
+        while writes.unreserved_bytes() > MOST_UNRESERVED_BYTES
+            && let Some((&id, _)) = writes.rows.iter().max_by_key(|(_, it)| it.unreserved_bytes())
+        {
+            self.stage_buffers(writes, id, request).await?;
         }
         Ok(count as u64)
     }
@@ -182,7 +187,18 @@ impl Front {
     }
 }
 
+impl PendingRows {
+    fn unreserved_bytes(&self) -> usize {
+        self.buffers.values().map(Buffer::unreserved_bytes).sum()
+    }
+}
+
 impl Writes {
+    /// The memory of those of its rows that are in no budget of the gateway's, and so count for its session.
+    pub fn unreserved_bytes(&self) -> usize {
+        self.rows.values().map(PendingRows::unreserved_bytes).sum()
+    }
+
     /// The rows for a table, which from now on must not be dropped under the transaction.
     pub(super) fn pending_rows(&mut self, table: &Arc<Table>) -> Result<&mut PendingRows> {
         if !self.rows.contains_key(&table.id) {
