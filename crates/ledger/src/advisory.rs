@@ -30,6 +30,8 @@ pub struct AdvisoryLocks {
 enum Phase {
     Wanted,
     Releasing,
+    /// The same, and its session has waited for that once.
+    Awaited,
 }
 
 /// An advisory lock or a place in its queue, which is released when this is dropped.
@@ -76,8 +78,21 @@ impl AdvisoryLocks {
     /// Waits until the ledger has released all that a session has dropped.
     pub async fn released(&self, pid: i32) {
         let is_releasing =
-            |(&id, &phase): (&u64, &Phase)| pid_of(id) == pid && phase == Phase::Releasing;
+            |(&id, &phase): (&u64, &Phase)| pid_of(id) == pid && phase != Phase::Wanted;
         self.own.subscribe().wait_for(|own| !own.iter().any(is_releasing)).await.ok();
+    }
+
+    /// Whether a session has dropped a lock since it last asked, which the ledger has yet to release.
+    pub fn has_new_releases(&self, pid: i32) -> bool {
+        let mut has_any = false;
+        self.own.send_if_modified(|own| {
+            let all = own.iter_mut().filter(|(id, _)| pid_of(**id) == pid);
+            for (_, phase) in all.filter(|(_, phase)| **phase == Phase::Releasing) {
+                (*phase, has_any) = (Phase::Awaited, true);
+            }
+            false
+        });
+        has_any
     }
 
     /// The id of each advisory lock and request in the cluster, with the process id of its session.

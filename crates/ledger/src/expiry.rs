@@ -129,10 +129,11 @@ impl Ledger {
                     BTreeSet::from_iter(tables.filter_map(|it| Some(it.state_source()?.table)));
                 let tables = sources.into_iter().filter_map(|id| state.definitions.table(id));
                 let due = tables.filter(|it| state.must_fold(it.id, now) && is_due(state, it, now));
+                let due = due.filter(|it| self.holder_of(it.id).is_none());
                 BTreeMap::from_iter(due.map(|table| (table.id, now)))
             })
         };
-        if self.leader() != Some(self.0.config.me.id) || self.is_held_for_backup() {
+        if self.leader() != Some(self.0.config.me.id) {
             return BTreeMap::new();
         }
         time::agreed_if(&self.0, |time| !due(time).is_empty()).await.map(due).unwrap_or_default()

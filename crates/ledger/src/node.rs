@@ -80,6 +80,9 @@ pub(crate) struct Node {
     pub is_damage_accepted: AtomicBool,
     /// See [`crate::Ledger::hold_for_backup`].
     pub backup_hold_ends: Mutex<Option<tokio::time::Instant>>,
+    /// See [`crate::Ledger::hold_for_write`].
+    pub write_holds_end:
+        Mutex<std::collections::BTreeMap<tallyfold_model::TableId, tokio::time::Instant>>,
 }
 
 /// Lets go of an incarnation when dropped, and so of its files.
@@ -124,6 +127,7 @@ impl Node {
             interruption: watch::Sender::default(),
             damaged_log: Mutex::default(),
             backup_hold_ends: Mutex::default(),
+            write_holds_end: Mutex::default(),
             is_damage_accepted: AtomicBool::new(false),
             has_just_founded: AtomicBool::new(false),
             dissent: SetOnce::new(),

@@ -25,6 +25,8 @@ const SPLITTING_ONE_PART_IN: u32 = 10;
 const SHORTEST_KEYED_STEP_MICROS: i64 = 5_000_000;
 /// A hold lapses unless it is renewed within this time, so a backup that is killed leaves none behind.
 const HOLD_LEASE: Duration = Duration::from_secs(5);
+/// That of a statement which ends soon after one step of a keyed table has lapsed by the next.
+const WRITE_HOLD_LEASE: Duration = Duration::from_secs(3);
 
 impl Ledger {
     /// Lets no batch expire and no table be purged through this replica for a few seconds, so that a
@@ -37,6 +39,23 @@ impl Ledger {
     pub fn is_held_for_backup(&self) -> bool {
         is_held_for_backup(&self.0)
     }
+
+    /// Lets no rows of some tables expire through this replica for a few seconds, so that a long statement can end.
+    pub fn hold_for_write(&self, tables: impl IntoIterator<Item = TableId>) {
+        let (mut ends, now) = (self.0.write_holds_end.lock(), Instant::now());
+        ends.retain(|_, end| now < *end);
+        ends.extend(tables.into_iter().map(|it| (it, now + WRITE_HOLD_LEASE)));
+    }
+
+    /// What holds back a table's expiry, if anything. No round of its erasure should begin meanwhile.
+    pub fn holder_of(&self, table: TableId) -> Option<&'static str> {
+        holder_of(&self.0, table)
+    }
+}
+
+fn holder_of(node: &Node, table: TableId) -> Option<&'static str> {
+    let is_written = node.write_holds_end.lock().get(&table) > Some(&Instant::now());
+    is_held_for_backup(node).then_some("a backup").or(is_written.then_some("a statement"))
 }
 
 fn is_held_for_backup(node: &Node) -> bool {
@@ -54,7 +73,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 async fn expire_and_purge(node: Arc<Node>) {
     loop {
         rest(LOOK_EVERY).await;
-        let due = |time| node.state(|state| due_at(state, time, is_held_for_backup(&node)));
+        let due = |time| node.state(|state| due_at(state, time, &node));
         if *node.leader.borrow() == Some(node.config.me.id)
             && let Some(time) = time::agreed_if(&node, |time| !due(time).is_empty()).await
         {
@@ -72,10 +91,11 @@ async fn watch_expiries(node: Arc<Node>) {
         let is_leader = *node.leader.borrow() == Some(node.config.me.id);
         let mut former = std::mem::take(&mut watchdogs);
         let Some(time) = time::own_time(&node).filter(|_| is_leader) else { continue };
-        let is_held = is_held_for_backup(&node);
         node.state(|state| {
             for table in state.definitions.catalog.tables.values() {
-                let Some(cause) = why_late(state, table, time, is_held) else { continue };
+                let Some(cause) = why_late(state, table, time, holder_of(&node, table.id)) else {
+                    continue;
+                };
                 // A new limit is progress, and so gets a new watchdog.
                 let stage = (table.id, table.limit);
                 let new =
@@ -83,26 +103,26 @@ async fn watch_expiries(node: Arc<Node>) {
                 watchdogs
                     .entry(stage)
                     .or_insert(former.remove(&stage).unwrap_or_else(new))
-                    .note(Some(cause));
+                    .note(Some(&cause));
             }
         });
     }
 }
 
-fn why_late(state: &State, table: &Table, time: Time, is_held: bool) -> Option<&'static str> {
+fn why_late(state: &State, table: &Table, time: Time, holder: Option<&str>) -> Option<String> {
     let now = time.retention_micros;
     let has_step = table.is_due_for_purge(time.steady_micros) || is_due(state, table, now);
     if !has_step && !is_held_back(state, table, now) {
         None
-    } else if is_held {
-        Some("a backup is under way")
+    } else if let Some(holder) = holder {
+        Some(format!("{holder} is under way"))
     } else if !has_step {
         Some(
-            "its batches have yet to be counted under a shorter retention, which may need their manifests",
+            "its batches have yet to be counted under a shorter retention, which may need their manifests".into(),
         )
     } else {
         (!state.must_fold(table.id, now))
-            .then_some("too few voters tell the time, or take commands")
+            .then(|| "too few voters tell the time, or take commands".into())
     }
 }
 
@@ -123,10 +143,12 @@ pub(crate) fn is_due(state: &State, table: &Table, now: i64) -> bool {
 fn due_at(
     state: &State,
     Time { steady_micros, retention_micros }: Time,
-    is_held: bool,
+    node: &Node,
 ) -> Vec<Command> {
     let mut due = Vec::new();
-    for table in state.definitions.catalog.tables.values().filter(|_| !is_held) {
+    for table in
+        state.definitions.catalog.tables.values().filter(|it| holder_of(node, it.id).is_none())
+    {
         if table.is_due_for_purge(steady_micros) {
             due.push(Command::Purge(table.id, steady_micros));
         } else if is_due(state, table, retention_micros)
@@ -143,9 +165,12 @@ async fn split_ttl_buckets(node: Arc<Node>) {
     loop {
         sleep(LOOK_EVERY.max(took * SPLITTING_ONE_PART_IN)).await;
         took = Duration::ZERO;
-        let held = |time: Time| node.state(|state| held_back(state, time.retention_micros));
+        let held = |time: Time| {
+            let mut tables = node.state(|state| held_back(state, time.retention_micros));
+            tables.retain(|&it| holder_of(&node, it).is_none());
+            tables
+        };
         if *node.leader.borrow() == Some(node.config.me.id)
-            && !is_held_for_backup(&node)
             && let Some(time) = time::agreed_if(&node, |time| !held(time).is_empty()).await
         {
             let began = Instant::now();

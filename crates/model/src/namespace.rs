@@ -44,6 +44,11 @@ impl TemporarySchema {
         format!("{OWN_TEMPORARY}_{}_{}", self.gateway.0, self.pid)
     }
 
+    /// The name of the view by which others record that they have taken a schema's session for dead.
+    pub fn end_mark(schema: &str) -> String {
+        name_in(schema, "\u{2}ended")
+    }
+
     /// The one that holds the table or view with this name, if that is temporary.
     pub fn of(relation: &str) -> Option<Self> {
         let numbers = relation.strip_prefix(OWN_TEMPORARY)?.strip_prefix('_')?;
@@ -69,6 +74,15 @@ impl Catalog {
     /// The name of the session's temporary schema, if it has one.
     pub fn temporary_schema(&self) -> Option<&str> {
         self.search_path.as_ref()?.temporary.as_deref()
+    }
+
+    /// Fails if others may have dropped the tables of a session's temporary schema. Their names must not pass to
+    /// permanent ones.
+    pub fn require_live_session(&self, schema: &str) -> Result<()> {
+        let message =
+            "this session has ended with its temporary tables, since its gateway was out of reach";
+        let has_ended = self.plain_views.contains_key(&TemporarySchema::end_mark(schema));
+        if has_ended { Err(Error::unavailable(message)) } else { Ok(()) }
     }
 
     /// Whether the session can see a schema of this name.

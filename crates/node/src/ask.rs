@@ -20,8 +20,11 @@ use tallyfold_sql::{
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    Facts, Front, Writes, activity::Listing, expiring::expiring, signals::read_targets,
-    writes::RowsSoFar,
+    Facts, Front, Writes,
+    activity::Listing,
+    expiring::expiring,
+    signals::read_targets,
+    writes::{RowsSoFar, Scope},
 };
 
 /// Queries about the system that may run at once.
@@ -95,7 +98,7 @@ impl Front {
         request: QueryRequest,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
-        self.answer(None, request, caller).await
+        self.answer(Scope::Alone(Default::default()), request, caller).await
     }
 
     /// The same within an open transaction, which is given what the statement changes.
@@ -107,7 +110,7 @@ impl Front {
     ) -> Result<(Answer, Option<Facts>)> {
         let delay_micros = self.statement_delay_micros(&request);
         let request = self.within(writes, QueryRequest { delay_micros, ..request });
-        self.answer(Some(writes), request, caller).await
+        self.answer(Scope::Open(writes), request, caller).await
     }
 
     /// How long after the start of its transaction a statement comes.
@@ -124,9 +127,9 @@ impl Front {
     }
 
     /// The statement is listed in `system.queries` until its rows end or are dropped.
-    async fn answer(
+    pub(crate) async fn answer(
         &self,
-        writes: Option<&mut Writes>,
+        scope: Scope<'_>,
         mut request: QueryRequest,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
@@ -136,7 +139,7 @@ impl Front {
         let commit_sent = request.commit_sent.clone();
         let mut listing = self.activity.list(&mut request, &caller);
         let (work, stop) = (listing.work().clone(), listing.stop().clone());
-        let answering = work.run(self.answer_listed(writes, request, caller, &mut listing).boxed());
+        let answering = work.run(self.answer_listed(scope, request, caller, &mut listing).boxed());
         let outcome = tokio::select! {
             biased;
             outcome = answering => outcome,
@@ -168,7 +171,7 @@ impl Front {
 
     async fn answer_listed(
         &self,
-        writes: Option<&mut Writes>,
+        scope: Scope<'_>,
         request: QueryRequest,
         caller: Caller<'_>,
         listing: &mut Listing,
@@ -179,13 +182,13 @@ impl Front {
                 // Queries about the system take no such place, so a token can always stop its own statements.
                 listing.hold(self.activity.place_of_token(&request).await?);
                 let request = QueryRequest { sql, ..request };
-                let mut answer = self.run(writes, &request, deadline).await?;
+                let mut answer = self.run(scope, &request, listing.stop()).await?;
                 let facts = Facts::of(&answer);
                 facts.fill_in(&mut answer, &wanted)?;
                 Ok((answer, Some(facts)))
             }
             Subject::System(query) => {
-                let answering = self.of_system(writes, request, caller, &query, deadline).boxed();
+                let answering = self.of_system(scope, request, caller, &query, deadline).boxed();
                 Ok((before(deadline, answering).await?, None))
             }
         }
@@ -264,7 +267,7 @@ impl Front {
 
     async fn of_system(
         &self,
-        writes: Option<&mut Writes>,
+        scope: Scope<'_>,
         request: QueryRequest,
         caller: Caller<'_>,
         asked: &SystemQuery,
@@ -273,7 +276,7 @@ impl Front {
         let full = || Error::new(Code::Overloaded, "too many queries about the system at once");
         let portion = self.system_permits.ration(request.rationed_token(), SHARE_OF_SYSTEM);
         let mut permit = Some(portion.try_enter(1).ok_or_else(full)?);
-        let holder = caller.pid.zip(writes);
+        let holder = if let Scope::Open(it) = scope { caller.pid.zip(Some(it)) } else { None };
         let query = self.plan_system(&request, caller, asked).await?;
         let mut rows = query.finish(Vec::new()).await?;
         if !asked.signals.is_empty() {

@@ -54,7 +54,7 @@ impl Front {
                 if since.elapsed() >= grace {
                     let message = "rows of this result have been erased before it was read";
                     // It may only have been held up by a fault, and a new snapshot will answer it.
-                    holders.iter().for_each(|it| it.stop(Error::unavailable(message)));
+                    holders.iter().for_each(|it| it.overtake(Error::unavailable(message)));
                 }
                 return Ok(erased.min(*cleared));
             }

@@ -2,13 +2,18 @@
 //!
 //! A session does not clean up after itself. So a client that says goodbye, one whose connection breaks and a gateway
 //! that is killed are all one case.
+//!
+//! A silent gateway may only be paused. So before others drop its sessions' temporary tables, they leave a
+//! [mark](TemporarySchema::end_mark) in the catalog, under which those sessions can run nothing more.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use tallyfold_model::{Result, SearchPath, TemporarySchema};
+use futures::future::try_join_all;
+use tallyfold_ledger::Step;
+use tallyfold_model::{Result, SearchPath, TemporarySchema, Version};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::full_name;
 use tokio::time::{Instant, sleep};
@@ -16,14 +21,22 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Front,
     activity::{Report, Viewer},
+    ask::before,
+    writes::Scope,
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// An advisory lock is broken once no gateway has told of its session for so long. Its commit then fails.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(10);
+/// A session with temporary tables is ended once so many searches in a row have not found it.
+const SEARCHES_IN_VAIN: u32 = 7;
+const SEARCH_EVERY: Duration = Duration::from_secs(5);
+
+type Misses = BTreeMap<TemporarySchema, u32>;
 
 impl Front {
     pub(crate) async fn keep_clearing_leftovers(self) {
+        self.host.spawn(self.clone().keep_ending_silent_sessions());
         let mut last_seen = BTreeMap::new();
         loop {
             sleep(LOOK_EVERY).await;
@@ -34,25 +47,75 @@ impl Front {
         }
     }
 
-    /// Only a session's own gateway knows that it has ended, unless that gateway has left the cluster.
+    async fn keep_ending_silent_sessions(self) {
+        let mut misses = BTreeMap::new();
+        loop {
+            sleep(SEARCH_EVERY).await;
+            let searching = self.end_silent_sessions(std::mem::take(&mut misses));
+            misses = before(Instant::now() + SEARCH_EVERY, searching).await.unwrap_or_default();
+        }
+    }
+
+    /// Takes and gives, for each session of another gateway, how many searches in a row have not found it.
+    async fn end_silent_sessions(&self, earlier: Misses) -> Result<Misses> {
+        let catalog = self.ledger.catalog();
+        let mut sought =
+            BTreeSet::from_iter(catalog.relation_names().filter_map(TemporarySchema::of));
+        sought.retain(|it| {
+            it.gateway != self.net.me() && catalog.require_live_session(&it.name()).is_ok()
+        });
+        // An earlier release would not heed the mark.
+        if sought.is_empty() || !self.net.versions().has(Version::V13) {
+            return Ok(Misses::new());
+        }
+        let report = Report::gather(&self.net, &self.ledger, Viewer::Admin, false).await.0;
+        let found = BTreeSet::from_iter(report.sessions.iter().map(|session| session.pid));
+        sought.retain(|it| !found.contains(&it.pid));
+        // A search says nothing if it is this gateway that is cut off.
+        if !sought.is_empty() {
+            self.ledger.newest().await?;
+        }
+        let count = |it| (it, earlier.get(&it).map_or(1, |count| count + 1));
+        let misses = Misses::from_iter(sought.into_iter().map(count));
+        let ended = misses.iter().filter(|(_, count)| **count >= SEARCHES_IN_VAIN);
+        let marking = ended.map(|(schema, _)| {
+            let mark = Step::CreatePlainView {
+                name: TemporarySchema::end_mark(&schema.name()),
+                select: "SELECT 1".into(),
+                or_replace: true,
+                is_materialized: false,
+                security: Default::default(),
+            };
+            self.ledger.transact(mark.into())
+        });
+        try_join_all(Vec::from_iter(marking)).await?;
+        Ok(misses)
+    }
+
+    /// A session's own gateway knows that it has ended. Others do if it is marked, or that gateway has left the cluster.
     async fn drop_abandoned_tables(&self) -> Result<()> {
         let (catalog, layout) = (self.ledger.catalog(), self.ledger.layout());
         let has_ended = |it: &TemporarySchema| match it.gateway == self.net.me() {
             true => !self.activity.has_session(it.pid),
             false => !layout.members.get(&it.gateway).is_some_and(|member| member.roles.gateway),
         };
-        let abandoned = catalog
-            .relation_names()
-            .filter_map(|name| Some((name, TemporarySchema::of(name).filter(has_ended)?)));
+        let is_abandoned = |(name, it): &(&str, TemporarySchema)| {
+            let mark = TemporarySchema::end_mark(&it.name());
+            has_ended(it) || *name != mark && catalog.has_name(&mark)
+        };
+        let temporary =
+            catalog.relation_names().filter_map(|it| Some((it, TemporarySchema::of(it)?)));
+        let abandoned = temporary.filter(is_abandoned);
         for (name, schema) in Vec::from_iter(abandoned) {
             let kind = if catalog.table(name).is_ok() { "TABLE" } else { "VIEW" };
             let request = QueryRequest {
                 search_path: Some(
                     SearchPath { schemas: Vec::new(), temporary: Some(schema.name()) }.into(),
                 ),
+                outlives_session: true,
                 ..QueryRequest::new(format!("DROP {kind} IF EXISTS {} CASCADE", full_name(name)))
             };
-            self.run(None, &request, request.deadline()).await?;
+            self.run(Scope::Alone(Default::default()), &request, &Default::default()).await?;
         }
         Ok(())
     }

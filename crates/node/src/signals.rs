@@ -7,10 +7,11 @@ use arrow::{
     compute::concat_batches,
     datatypes::{DataType, Int64Type},
 };
-use futures::{TryStreamExt, stream::BoxStream};
+use futures::{TryStreamExt, future::join, stream::BoxStream};
 use tallyfold_model::{Code, Error, Result, Right};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::{Action, Signal, batch_bytes, unnamed_rows};
+use tokio::time::{sleep, timeout};
 
 use crate::{Front, Writes, activity::Viewer, system::bug};
 
@@ -18,6 +19,8 @@ use crate::{Front, Writes, activity::Viewer, system::bug};
 const MOST_BYTES: usize = 4 << 20;
 /// A client waits no longer for the release of its locks, so that it can roll back during an outage.
 const LONGEST_RELEASE: Duration = Duration::from_secs(10);
+/// A statement that was cancelled or has timed out still waits so long, which is enough while all is well.
+const SHORTEST_RELEASE: Duration = Duration::from_secs(1);
 
 /// The process id of a session, and its open transaction.
 pub(crate) type Holder<'a> = Option<(i32, &'a mut Writes)>;
@@ -50,10 +53,18 @@ pub(crate) async fn read_targets(
 }
 
 impl Front {
-    /// Waits until others can take the advisory locks that a session no longer holds. If the ledger is out
-    /// of reach, they are released once it is back.
-    pub async fn await_unlocks(&self, pid: i32) {
-        tokio::time::timeout(LONGEST_RELEASE, self.advisory_locks.released(pid)).await.ok();
+    /// Waits until others can take the advisory locks that a session has just let go, or its statement has `ended`.
+    /// If the ledger is out of reach, they are released once it is back.
+    pub async fn await_unlocks(&self, pid: i32, ended: impl Future) {
+        if !self.advisory_locks.has_new_releases(pid) {
+            return;
+        }
+        tokio::select! {
+            biased;
+            _ = timeout(LONGEST_RELEASE, self.advisory_locks.released(pid)) => {}
+            _ = join(ended, sleep(SHORTEST_RELEASE)) => {}
+            _ = self.ledger.isolated() => {}
+        }
     }
 
     /// Acts on the numbers in each signal's column, and puts the outcomes in their place.

@@ -112,6 +112,7 @@ impl Connection {
                 self.session.cancel.forget();
             }
             let (message, checked) = self.link.receive().await?;
+            self.session.last_arrival = tokio::time::Instant::now();
             if !matches!(message, Frontend::Sync(_) | Frontend::Flush(_)) {
                 self.session.commit_sent.clear();
             }
@@ -195,8 +196,8 @@ impl Connection {
         // The first is parsed as it runs, which is soon enough.
         for bytes in statements.iter().skip(1) {
             self.session.cancel.or(&mut self.link, tokio::task::yield_now()).await?;
-            let checking =
-                Box::pin(self.session.check_syntax(&mut self.link, &text[bytes.clone()]));
+            let sql = &text[bytes.clone()];
+            let checking = Box::pin(self.session.check_syntax(&mut self.link, sql, sql));
             checking.await.map_err(|report| report.after(&text[..bytes.start]))?;
         }
         for bytes in &statements {

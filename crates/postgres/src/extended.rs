@@ -105,9 +105,29 @@ impl Connection {
         }
         parameter_types.iter_mut().filter(|oid| **oid == UNKNOWN).for_each(|oid| *oid = UNTYPED);
         parameter_types.resize(parameter_types.len().max(parameter_count(&sql)?), UNTYPED);
+        // Its first use parses it anyway, and most statements are used at once.
+        if !sql.is_empty() && !self.link.is_used_next(shown(&name), is_query(&sql)?).await {
+            Box::pin(self.check_syntax(&sql, &parameter_types)).await?;
+        }
         let (zone, path) = (self.session.settings.zone(), self.session.path_digest());
         self.session.statements.add(name, Statement::new(sql, parameter_types, zone, path))?;
         self.link.send(Backend::ParseComplete(ParseComplete::new())).await
+    }
+
+    /// Fails if a statement cannot be parsed, whatever its values. Any other fault shows when it is used.
+    async fn check_syntax(&mut self, sql: &str, types: &[u32]) -> Result<()> {
+        let mut first_fault = None;
+        for examples in
+            parameter::examples(types).take(if types.is_empty() { 1 } else { usize::MAX })
+        {
+            let Ok(bound) = examples.and_then(|it| bind(sql, &it)) else { return Ok(()) };
+            match self.session.check_syntax(&mut self.link, &bound, sql).await {
+                Err(fault) if fault.state == "42601" => _ = first_fault.get_or_insert(fault),
+                Err(fault) if matches!(&fault.state[..2], "22" | "42" | "0A") => return Ok(()),
+                outcome => return outcome,
+            }
+        }
+        first_fault.map_or(Ok(()), Err)
     }
 
     pub async fn bind(&mut self, request: Bind) -> Result<()> {
@@ -322,11 +342,10 @@ impl Connection {
             portal.formats.are_binary(rows.columns.len())?;
         }
         // A write that commits before the client has heard its outcome can run again if it loses to a rival.
-        let is_sent_whole = max_rows <= 0 || !rows.is_table();
         let ends_request = is_first_run
-            && is_sent_whole
             && self.session.has_just_written()
-            && self.link.is_sync_next();
+            && !self.session.transaction.is_explicit()
+            && self.link.is_sync_next().await;
         if ends_request {
             if let Some(write) = &mut self.session.transaction.last_write {
                 write.request.described = Some(rows.columns[..].into());

@@ -32,6 +32,10 @@ const ARRIVAL: Duration = Duration::from_secs(30);
 /// A client that stops reading would otherwise keep its query's place and memory for ever.
 const DEPARTURE: Duration = Duration::from_secs(300);
 const FLUSH_BYTES: usize = 64 << 10;
+/// The type of a message and its length.
+const HEADER_BYTES: usize = 5;
+/// The messages of one request may come in packets that are this far apart.
+const PAUSE_IN_A_REQUEST: Duration = Duration::from_millis(250);
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
@@ -103,9 +107,28 @@ impl Link {
         }
     }
 
-    /// Whether a `Sync` has arrived, and is the next message.
-    pub fn is_sync_next(&self) -> bool {
-        self.incoming.first() == Some(&MESSAGE_TYPE_BYTE_SYNC)
+    /// Whether the next message is a `Sync`.
+    pub async fn is_sync_next(&mut self) -> bool {
+        self.peek(1).await == [MESSAGE_TYPE_BYTE_SYNC]
+    }
+
+    /// Whether the next message binds the statement with this name, or else describes it if that `counts`.
+    pub async fn is_used_next(&mut self, name: &str, description_counts: bool) -> bool {
+        let rest = match self.peek(HEADER_BYTES + name.len() + 2).await {
+            // Drivers mostly bind to the unnamed portal.
+            [b'B', _, _, _, _, 0, rest @ ..] => rest,
+            [b'D', _, _, _, _, b'S', rest @ ..] if description_counts => rest,
+            _ => return false,
+        };
+        rest.strip_suffix(&[0]) == Some(name.as_bytes())
+    }
+
+    /// Up to so many of the next bytes. A client awaits no reply before it has sent a `Sync` or a `Flush`, so
+    /// the next message is on its way if it has not come.
+    async fn peek(&mut self, bytes: usize) -> &[u8] {
+        // A connection that has failed does so again when it is read.
+        timeout(PAUSE_IN_A_REQUEST, self.fill(1)).await.ok();
+        &self.incoming[..bytes.min(self.incoming.len())]
     }
 
     /// The next bytes of a `COPY … FROM STDIN`, or its end.

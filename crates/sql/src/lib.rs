@@ -116,7 +116,7 @@ pub use declare::rules::timed_defaults;
 pub use error::error_of;
 pub use formula::Formula;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
-pub use insert::{RepeatedInsert, Values, encode_rows, listed_columns};
+pub use insert::{RepeatedInsert, Values, decode_rows, encode_rows, listed_columns};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics, Pairing};
 pub use layout::stored_rows;
 pub use listed::{among, lists_exclude_each_other};

@@ -8,6 +8,6 @@ crash or hang · unusual use · P63, D13
 
 **Cause.** From reading, crates/node/src/writes/keyed.rs:186 looks each piece's keys up at the statement's first snapshot, which an erasure of those times bars. retry.rs:87 then begins the whole statement again, without bound.
 
-**Fix.** It is open. This has been proposed: Look the keys up at the newest snapshot once the first is barred, and validate from there. Or let a statement that begins again hold the next erasure back, as a backup does.
+**Fix.** The second try puts the table's next erasure on hold. See [lone writes](../../lone-writes.md). An erasure that cannot wait for the first try's rows ends that try, and no longer the statement. The held one may be late by as long as the statement takes, and `problems` then says so.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `starving::a_slow_update_ends_beside_erasures`.

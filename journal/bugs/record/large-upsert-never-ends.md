@@ -8,6 +8,6 @@ crash or hang · plain use · D10
 
 **Cause.** crates/sql/src/write/mod.rs:111 redoes no upsert key by key, so one correction makes it begin again. crates/node/src/writes/retry.rs:97 gives the lock only after a try of under 500 ms. Nothing makes a later try likelier to end.
 
-**Fix.** It is open. This has been proposed: Redo an upsert's touched keys from its proposed rows. Give every write that begins again a way to end, such as a lock that lasts longer after each loss.
+**Fix.** An `INSERT … ON CONFLICT` keeps the rows that it has proposed, and redoes the keys that others have touched from those, as an `UPDATE` does. See [lone writes](../../lone-writes.md). Beyond 64 KiB the rows are written once to a spill on the gateway, with 8 bytes of memory a key. An upsert that reads its own table still begins again, since to redo it would lose an update.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, `redoing::a_redone_upsert_follows_a_plain_model`, `redoing::an_upsert_that_reads_its_table_is_not_redone`, and every third sweep of the simulation from seed 41,000,000 on.

@@ -8,6 +8,6 @@ crash or hang · unusual use · D10
 
 **Cause.** crates/node/src/writes/validation.rs:130 fails a statement if any row within its times has expired since it read, and it then begins again from nothing. This is from reading. Queries get pins after two such losses, but writes get nothing.
 
-**Fix.** It is open. This has been proposed: Treat expired keys as touched ones, and leave their staged rows out. Or hold the table's expiry after a second loss.
+**Fix.** A slow write that has lost beside a step of expiry or an erasure puts those of its own tables on hold until it ends. See [lone writes](../../lone-writes.md). It costs one lost try, and those rows stay for as long as the second takes, and three seconds more.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `starving::a_slow_update_ends_beside_expiry`.

@@ -8,6 +8,6 @@ broken promise · several faults · P12, P51
 
 **Cause.** crates/postgres/src/session/control.rs:64, 145 and 183 each wait ten seconds for the lock's release (crates/node/src/signals.rs:56), outside the timeout and any cancel. Every later request waits again, since it ends an implicit transaction.
 
-**Fix.** It is open. This has been proposed: Wait once for each release, within the statement's time, and not at all on a gateway that is cut off.
+**Fix.** A session waits once for each release, until its statement is cancelled or out of time, and not on a gateway that is cut off. A statement that has already failed so still waits for up to a second, so that its lock is free when its client hears of that.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `postgres::advisory_locks::neither_a_release_nor_a_serial_number_outlasts_the_timeout`.

@@ -8,6 +8,6 @@ broken promise · plain use · D10, D56
 
 **Cause.** crates/postgres/src/extended.rs:326 commits before it sends rows only if `Execute` has no limit. `fetchval` and `fetchrow` ask for one row, so that is sent first, and session/control.rs:201 then forbids another try. By reading, a `Sync` that has not yet arrived has the same effect (link.rs:107).
 
-**Fix.** It is open. This has been proposed: If a `Sync` follows, commit first whatever the limit, and then send up to that many rows.
+**Fix.** A write that a `Sync` follows is committed first, whatever its limit of rows. The session waits up to 250 ms for the next message to see whether it is one. No client awaits a reply before it has sent that message.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `postgres::rivals::a_lone_update_is_tried_again_under_a_row_limit_and_beside_a_temporary_table`.

@@ -8,6 +8,6 @@ broken promise · plain use · P21, D10
 
 **Cause.** crates/node/src/writes/commit.rs:33 gives the redone statement's answer the request's session, or an empty text if there is none yet. crates/postgres/src/session/control.rs:220 keeps that as what the connection has seen. By reading, an older connection is put back to its session from before the `UPDATE`.
 
-**Fix.** It is open. This has been proposed: Build that answer's session from the commit's snapshot, and never let a connection's session go back.
+**Fix.** The session of a redone statement is that of the last snapshot whose rows it has read, on both ports. A repeated statement starts from what its connection has seen by then. It costs nothing.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `redoing::redone_keys_are_as_if_the_statement_had_come_last`, which uses each such session.

@@ -8,6 +8,6 @@ crash or hang · several faults · P12, P51
 
 **Cause.** crates/node/src/writes/serial.rs:70 waits for the ledger without a deadline, as does `reserve_id` in statement.rs:214. A `COPY` has no deadline as a whole, and each of its steps must set its own. By reading, it notices no closed connection either.
 
-**Fix.** It is open. This has been proposed: Put all of a `COPY`'s work on a chunk under one deadline, and leave out only the wait for its client.
+**Fix.** The numbering of rows, the reserving of a table's id and all the work on a chunk's keys each take the request's deadline. Only the wait for the client has none. It costs nothing.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `postgres::advisory_locks::neither_a_release_nor_a_serial_number_outlasts_the_timeout`.

@@ -8,6 +8,6 @@ broken promise · unusual use · D10, D3
 
 **Cause.** crates/postgres/src/session/temporary.rs:58 runs a `TRUNCATE` before each commit, as if the client had sent it. That takes the session's settings, and counts as a second statement, so session/control.rs:169 no longer takes the write for a lone one.
 
-**Fix.** It is open. This has been proposed: Add the steps of `ON COMMIT` to the writes directly, only for tables that have gained rows, and count no statement for them.
+**Fix.** `ON COMMIT DELETE ROWS` truncates only the tables to which the transaction has added rows, and neither `as_of` nor `READ ONLY` binds what `ON COMMIT` does. A commit is quicker by one statement for each idle temporary table.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `postgres::rivals::a_lone_update_is_tried_again_under_a_row_limit_and_beside_a_temporary_table`.

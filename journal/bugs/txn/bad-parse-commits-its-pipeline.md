@@ -8,6 +8,6 @@ broken promise · unusual use · P21, P36, D96
 
 **Cause.** crates/postgres/src/extended.rs:94 only splits the text into statements. It is first parsed by `Describe` or `Execute`.
 
-**Fix.** It is open. This has been proposed: Parse the statement's syntax in `Parse`, and fail there.
+**Fix.** `Parse` has the statement's syntax checked, unless the next message binds it, or describes it as a query. So only a statement that is prepared for later costs a call to a sandbox.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case.

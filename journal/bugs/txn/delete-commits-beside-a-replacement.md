@@ -8,6 +8,6 @@ broken promise · unusual use · D60
 
 **Cause.** crates/node/src/writes/validation.rs:345 looks for retractions only if the transaction overwrites. That is right for a pure retraction, and not for a replacement, which brings the row back.
 
-**Fix.** It is open. This has been proposed: Fail also for a deletion if a batch of those times was replaced meanwhile, or if a batch that replaced one has rows that match.
+**Fix.** If any batch was replaced since a deletion whose client has heard of it, the commit counts whether some of the deletion's rows have gone, and then fails with 40001. That takes three queries. A lone `DELETE` that has not answered yet still counts as having come first, so replacements cannot starve it.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case.

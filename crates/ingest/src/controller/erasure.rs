@@ -16,15 +16,21 @@
 //! taken back only once it has begun again, so the removals from before an accepted loss do not wait.
 //!
 //! A round ends the backup of every earlier snapshot. So that a backup can finish even if it takes longer
-//! than the time between rounds, it may put the next one on [hold](HoldErasure).
+//! than the time between rounds, it may put the next one on [hold](HoldErasure). So may a long write, for
+//! [its own tables](HoldTables).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, Watchdog, rest};
 use tallyfold_ledger::{Arrival, CROWDED_AT_ONE_IN, ErasureStep, Ledger};
-use tallyfold_model::{Error, Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId};
+use tallyfold_model::{
+    Error, Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId, Version,
+};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
@@ -48,10 +54,20 @@ impl Request for HoldErasure {
     const METHOD: Method = Method { id: 98, purpose: Purpose::Maintenance, cancellable: true };
 }
 
+/// The same [for some tables](Ledger::hold_for_write).
+#[derive(Serialize, Deserialize)]
+pub struct HoldTables(pub BTreeSet<TableId>);
+
+impl Request for HoldTables {
+    type Reply = ();
+    const METHOD: Method = Method { id: 223, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V13;
+}
+
 /// Tells every node that keeps the ledger, so that a hold outlasts a change of leader.
-pub async fn hold(net: &Net, layout: &Layout) {
+pub async fn hold(net: &Net, layout: &Layout, request: &(impl Request + Sync)) {
     let keepers = layout.members.values().filter(|member| member.roles.keeps_ledger());
-    join_all(keepers.map(|member| net.call(member.id, &HoldErasure, PROBE_TIMEOUT))).await;
+    join_all(keepers.map(|member| net.call(member.id, request, PROBE_TIMEOUT))).await;
 }
 
 /// Asks a worker through which snapshot its disk has no row that was removed from a table.
@@ -196,7 +212,7 @@ async fn tend(
     let wait_micros = micros(wait);
     let removals = ledger.removals(table);
     let Some(state) = removals.state() else { return Ok(Replies::new()) };
-    let mut is_held = false;
+    let mut holder = None;
     let is_crowded = !removals.has_capacity_for(CROWDED_AT_ONE_IN);
     let loss = ledger.catalog().tables.get(&table).and_then(|it| it.last_accepted_loss());
     let overdue = loss.map(|it| it.min(removals.last())).filter(|&it| state.erasing < it);
@@ -210,8 +226,8 @@ async fn tend(
             };
             removals.erase(step).await?
         }
-        Some((_, since)) if ledger.is_held_for_backup() => {
-            is_held = ledger.has_time_come(since.saturating_add(wait_micros)).await;
+        Some((_, since)) if let Some(name) = ledger.holder_of(table) => {
+            holder = ledger.has_time_come(since.saturating_add(wait_micros)).await.then_some(name);
         }
         Some((through, since))
             if is_crowded
@@ -229,8 +245,8 @@ async fn tend(
     }
     if state.erased < state.erasing {
         finish(net, ledger, table, &state).await
-    } else if is_held {
-        Err(Error::unavailable("it waits for a backup to end"))
+    } else if let Some(holder) = holder {
+        Err(Error::unavailable(format!("it waits for {holder} to end")))
     } else {
         Ok(Replies::new())
     }

@@ -97,6 +97,10 @@ impl PlacementController {
             ledger.hold_for_backup();
             Ok(())
         });
+        net.serve_with(ledger.clone(), |ledger, _, erasure::HoldTables(tables)| async move {
+            ledger.hold_for_write(tables);
+            Ok(())
+        });
         host.spawn(crate::expiry::keep_dispatching(host.clone(), net.clone(), ledger.clone()));
         let Config { has_quarantined, has_undeleted_spills, .. } = *config;
         let controller = Self {
@@ -153,7 +157,15 @@ impl PlacementController {
 
     /// Holds back expiry and new rounds of erasure for the next five seconds, as far as it can.
     pub async fn hold_erasure(&self) {
-        erasure::hold(&self.net, &self.ledger.layout()).await;
+        erasure::hold(&self.net, &self.ledger.layout(), &erasure::HoldErasure).await;
+    }
+
+    /// The same for some tables and three seconds. Before version 13, only all tables can be held.
+    pub async fn hold_for_write(&self, tables: &BTreeSet<TableId>) {
+        if !self.net.versions().has(tallyfold_model::Version::V13) {
+            return self.hold_erasure().await;
+        }
+        erasure::hold(&self.net, &self.ledger.layout(), &erasure::HoldTables(tables.clone())).await;
     }
 
     /// How far the erasure has come in each table that has had removals.

@@ -15,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use futures::channel::oneshot;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Class, Host, Place, Queue, Work};
@@ -90,17 +91,35 @@ struct Statement {
 
 /// Ends a statement from outside. Clones end the same one.
 #[derive(Clone, Default)]
-pub struct Stop(Arc<SetOnce<Error>>);
+pub struct Stop {
+    why: Arc<SetOnce<Error>>,
+    /// Ends just the try of a write that can read its rows again.
+    of_try: Arc<Mutex<Option<oneshot::Sender<()>>>>,
+}
 
 impl Stop {
     /// Has the statement fail with this error.
     pub fn stop(&self, why: Error) {
-        self.0.set(why).ok();
+        self.why.set(why).ok();
+    }
+
+    /// The same, unless it is a write that can let go of its rows and begin again.
+    pub(crate) fn overtake(&self, why: Error) {
+        if self.of_try.lock().take().is_none_or(|it| it.send(()).is_err()) {
+            self.stop(why);
+        }
+    }
+
+    /// Waits until it is [overtaken](Self::overtake). For so long that does not stop it.
+    pub(crate) async fn overtaken(&self) {
+        let (sender, receiver) = oneshot::channel();
+        *self.of_try.lock() = Some(sender);
+        receiver.await.ok();
     }
 
     /// Waits until it is stopped, and gives the reason.
     pub async fn stopped(self) -> Error {
-        self.0.wait().await.clone()
+        self.why.wait().await.clone()
     }
 }
 
@@ -371,7 +390,7 @@ impl Drop for Listing {
         let cut_short =
             if Instant::now() < self.deadline { Code::Cancelled } else { Code::Timeout };
         let outcome = self.outcome.take().unwrap_or_else(|| {
-            let stopped = self.statement.stop.0.get().cloned();
+            let stopped = self.statement.stop.why.get().cloned();
             Err(stopped.unwrap_or_else(|| Error::new(cut_short, "the statement was cut short")))
         });
         log.add(

@@ -30,8 +30,7 @@ impl Front {
         request: &QueryRequest,
         told: Option<u64>,
     ) -> Result<Option<Answer>> {
-        let session = request.session.clone().unwrap_or_default();
-        let mut answer = Answer::without_rows(Snapshot::EMPTY, session, Stats::default());
+        let mut answer = Answer::without_rows(Snapshot::EMPTY, String::new(), Stats::default());
         let is_redone = self.commit_redoing(None, writes, request, told, &mut answer).await?;
         Ok(is_redone.then_some(answer))
     }
@@ -45,6 +44,7 @@ impl Front {
         told: Option<u64>,
         answer: &mut Answer,
     ) -> Result<bool> {
+        writes.is_unannounced = told.is_none();
         let lone = writes.lone.take().filter(|_| request.pinned.is_none());
         let mut redo = lone.as_ref().map(|it| Redo::new(self, it, request, told));
         answer.snapshot = self.commit_under(lock, writes, redo.as_mut(), request).await?;

@@ -26,7 +26,7 @@ use super::{
 };
 
 /// Some rows that are to be inserted, and what stands in their way.
-struct Proposed {
+pub(super) struct Proposed {
     rows: RecordBatch,
     /// Of their keys.
     hashes: Vec<u128>,
@@ -35,7 +35,7 @@ struct Proposed {
     /// The committed rows that have any of the keys, and the snapshot at which they do.
     committed: RecordBatch,
     snapshot: Snapshot,
-    _memory: HeldRows,
+    _memory: Option<HeldRows>,
 }
 
 impl Writer<'_> {
@@ -43,10 +43,9 @@ impl Writer<'_> {
     pub(super) async fn insert_keys(
         &mut self,
         key: &PrimaryKey,
-        rows: RecordBatch,
+        proposed: Proposed,
         on_conflict: &OnConflict,
     ) -> Result<RecordBatch> {
-        let proposed = self.look_up(key, rows).await?;
         // As in PostgreSQL, a proposed row must keep every `CHECK` even if it is never written. No view sees it.
         if proposed.are_fresh.contains(&false) && !self.table.spec.declared.checks.is_empty() {
             let (test, table) = (self.front.checks.0.clone(), self.table.clone());
@@ -140,18 +139,33 @@ impl Writer<'_> {
         Ok(())
     }
 
-    async fn look_up(&mut self, key: &PrimaryKey, rows: RecordBatch) -> Result<Proposed> {
+    pub(super) async fn look_up(
+        &mut self,
+        key: &PrimaryKey,
+        rows: RecordBatch,
+    ) -> Result<Proposed> {
         let (hashes, snapshot) = (key_hashes(key, &rows)?, self.snapshot());
         let own_keys = &self.reads().own_keys;
-        let states = Vec::from_iter(hashes.iter().map(|&hash| own_keys.get(hash)));
-        let unwritten = rows_where(&rows, |row| states[row].is_none())?;
+        let unwritten = rows_where(&rows, |row| own_keys.get(hashes[row]).is_none())?;
         let memory = self.committed_rows(key, &unwritten, snapshot).await?;
-        let committed = joined(&self.table.spec, memory.pieces())?;
+        let proposed = self.propose(key, (rows, hashes), memory.pieces(), snapshot)?;
+        Ok(Proposed { _memory: Some(memory), ..proposed })
+    }
+
+    /// The same for rows with the hashes of their keys, if the committed rows that have those are known.
+    pub(super) fn propose(
+        &mut self,
+        key: &PrimaryKey,
+        (rows, hashes): (RecordBatch, Vec<u128>),
+        committed: &[RecordBatch],
+        snapshot: Snapshot,
+    ) -> Result<Proposed> {
+        let committed = joined(&self.table.spec, committed)?;
         let mut taken = HashSet::<u128>::from_iter(key_hashes(key, &committed)?);
-        let is_fresh =
-            |(&hash, state): (&u128, Option<bool>)| state != Some(true) && taken.insert(hash);
-        let are_fresh = hashes.iter().zip(states).map(is_fresh).collect();
-        Ok(Proposed { rows, hashes, are_fresh, committed, snapshot, _memory: memory })
+        let own_keys = &self.reads().own_keys;
+        let is_fresh = |&hash: &u128| taken.insert(hash) && own_keys.get(hash) != Some(true);
+        let are_fresh = hashes.iter().map(is_fresh).collect();
+        Ok(Proposed { rows, hashes, are_fresh, committed, snapshot, _memory: None })
     }
 
     /// The committed rows that have the keys of some others.

@@ -24,6 +24,7 @@ mod keyed;
 mod lifetime;
 mod origins;
 mod own_rows;
+mod proposals;
 mod reads;
 mod redo;
 mod removal;
@@ -53,12 +54,12 @@ use tallyfold_query::{Answer, Binding, Change, Order, Overlay, QueryRequest, Rea
 use tallyfold_sql::{Verb, Write, batch_bytes};
 use tokio::time::Instant;
 
-pub(crate) use self::own_rows::RowsSoFar;
 pub use self::{append::Append, insert::CopyIn};
 use self::{
-    buffer::Buffer, lifetime::Lifetime, origins::Lineage, reads::Reads, redo::LoneWrite,
-    reserved::ReservedTable, retry::LONGEST_UNDER_LOCK, statement::Writer,
+    buffer::Buffer, lifetime::Lifetime, origins::Lineage, proposals::Proposals, reads::Reads,
+    redo::LoneWrite, reserved::ReservedTable, retry::LONGEST_UNDER_LOCK, statement::Writer,
 };
+pub(crate) use self::{own_rows::RowsSoFar, retry::Scope};
 use crate::{Front, ask::before};
 
 /// The commit names each batch, and other commits wait while it is replicated.
@@ -78,6 +79,8 @@ pub struct Writes {
     claimed: BTreeMap<TableId, Snapshot>,
     /// Its only statement, if that is better redone key by key than begun again.
     lone: Option<Arc<LoneWrite>>,
+    /// Whether its client has heard nothing of it, so that it may count as having come before its rivals.
+    is_unannounced: bool,
     /// Its advisory locks, by their keys.
     locks: BTreeMap<i64, Arc<AdvisoryLock>>,
 }
@@ -270,7 +273,10 @@ impl Front {
         request: &QueryRequest,
     ) -> Result<()> {
         let (began, is_lone) = (Instant::now(), writes.is_empty() && !request.is_part);
-        let writer = Writer::new(self, writes, &table, Some(&write), binding, request);
+        let may_redo = is_lone && request.pinned.is_none() && write.is_key_by_key(&table.spec);
+        let mut proposals = (may_redo && write.verb == Verb::Insert).then(Proposals::default);
+        let mut writer = Writer::new(self, writes, &table, Some(&write), binding, request);
+        writer.proposals = proposals.as_mut();
         let outcome = writer.run(&write, answer).await;
         let has_read_table = table.is_keyed() || write.verb != Verb::Insert;
         if outcome.as_ref().is_err_and(|error| error.code == Code::Expired)
@@ -281,16 +287,16 @@ impl Front {
         }
         let returned = outcome?;
         let is_large = |it: &Reads| it.has_many_keys() || began.elapsed() >= LONGEST_UNDER_LOCK;
-        if is_lone
-            && write.is_key_by_key(&table.spec)
+        if may_redo
+            && proposals.iter().all(Proposals::are_whole)
             && writes.reads.get(&table.id).is_some_and(|it| it.written.is_some() && is_large(it))
         {
             let request =
                 QueryRequest { pinned: Some(answer.snapshot), ..request.part(&request.sql) };
             let (mut binding, count) = (binding.clone(), answer.rows_affected.unwrap_or(0));
             binding.pin(answer.snapshot);
-            writes.lone =
-                Some(Arc::new(LoneWrite { binding, request, table, write, count, returned }));
+            let lone = LoneWrite { binding, request, table, write, count, returned, proposals };
+            writes.lone = Some(Arc::new(lone));
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! How a large `UPDATE` or `MERGE` that commits by itself keeps up with those who change its keys.
+//! How a large `UPDATE`, `MERGE` or upsert that commits by itself keeps up with those who change its keys.
 //!
 //! To begin again would take as long again, and meet new changes. So before its commit the statement runs
 //! once more on just the keys that have been [touched](super::touched), with the rows that those have now. All else
@@ -27,6 +27,7 @@ use super::{
     key_states::KeyStates,
     keyed::key_hashes,
     own_rows::read_back,
+    proposals::Proposals,
     statement::Writer,
 };
 use crate::Front;
@@ -48,6 +49,8 @@ pub(super) struct LoneWrite {
     pub count: u64,
     /// What its `RETURNING` reads.
     pub returned: HeldRows,
+    /// Only an `INSERT` has them.
+    pub proposals: Option<Proposals>,
 }
 
 /// What has been redone of a statement. Its first run has the number 0.
@@ -102,6 +105,11 @@ impl<'a> Redo<'a> {
         self.request.pinned.unwrap_or_default()
     }
 
+    /// Whether the writes are no longer those of the first run.
+    pub fn has_redone(&self) -> bool {
+        !self.returned.is_empty()
+    }
+
     /// Brings the writes, whose rows must all be staged, from the start of a span to its end.
     pub async fn catch_up(&mut self, writes: &mut Writes, span: Span) -> Result<()> {
         let Front { gateway, sandboxed, .. } = self.front;
@@ -129,17 +137,20 @@ impl<'a> Redo<'a> {
             let rows = joined(&table.spec, left.pieces())?;
             // Only the whole source could tell which of its rows have lost their match.
             let inserts = self.lone.write.parts.iter().any(|it| it.verb == Verb::Insert);
-            if inserts && rows.num_rows() < listed.count() {
+            if inserts && self.lone.proposals.is_none() && rows.num_rows() < listed.count() {
                 return Err(self.overtaken());
             }
             aside(true, self.run_on(writes, &keys, &rows, false)).await?;
+        }
+        if self.has_redone() {
+            self.request.reads.lock().note_covered(span.through);
         }
         self.told.is_none_or(|it| it == self.count).then_some(()).ok_or_else(|| self.overtaken())
     }
 
     /// Gives the statement's answer the count and the rows that have been committed. Says if it had to.
     pub async fn amend(&self, answer: &mut Answer) -> Result<bool> {
-        if self.returned.is_empty() {
+        if !self.has_redone() {
             return Ok(false);
         }
         let (LoneWrite { binding, table, write, returned, .. }, none) =
@@ -153,6 +164,7 @@ impl<'a> Redo<'a> {
         }
         writer.report(write, answer).await?;
         answer.rows_affected = Some(self.count);
+        self.request.reads.lock().describe(answer);
         Ok(true)
     }
 
@@ -176,10 +188,11 @@ impl<'a> Redo<'a> {
         let rows = rows_where(rows, |row| is_written(of_rows[row]))?;
 
         let mut anew = Writes::default();
-        let returned = self.write(&mut anew, &rows).await.map_err(|error| match error.code {
-            Code::BadSql | Code::Expired | Code::TooLarge => self.overtaken(),
-            _ => error,
-        })?;
+        let returned =
+            self.write(&mut anew, &hashes, &rows).await.map_err(|error| match error.code {
+                Code::BadSql | Code::Disk | Code::Expired | Code::TooLarge => self.overtaken(),
+                _ => error,
+            })?;
         self.returned.push(returned);
         let run = self.returned.len();
         self.last_runs.extend(hashes.iter().map(|&hash| (hash, run)));
@@ -201,11 +214,30 @@ impl<'a> Redo<'a> {
         self.leave_out(if supersedes { &dropped } else { &hashes }, staged, copied).await
     }
 
-    /// Adds what the statement does to just these rows to some writes, and gives what its `RETURNING` reads.
-    async fn write(&self, writes: &mut Writes, rows: &RecordBatch) -> Result<HeldRows> {
+    /// Adds to some writes what the statement does to just these keys, which have these rows. Gives what its
+    /// `RETURNING` reads.
+    async fn write(
+        &self,
+        writes: &mut Writes,
+        keys: &[u128],
+        rows: &RecordBatch,
+    ) -> Result<HeldRows> {
         let (front, table) = (self.front, &self.lone.table);
         if front.gateway.committed_table(table.id)?.spec.columns != table.spec.columns {
             return Err(self.overtaken());
+        }
+        if let Some(proposals) = &self.lone.proposals {
+            let LoneWrite { write, binding, .. } = self.lone;
+            let mut writer = Writer::new(front, writes, table, Some(write), binding, &self.request);
+            let mut held = proposals.of(front, self.key, keys).await?;
+            if let Some(own) = held.take()? {
+                let (hashes, taken) = (key_hashes(self.key, &own)?, std::slice::from_ref(rows));
+                let proposed = writer.propose(self.key, (own, hashes), taken, self.first_read())?;
+                let inserting = writer.insert_keys(self.key, proposed, &write.on_conflict);
+                let written = Box::pin(inserting).await?;
+                writer.note_written(written.columns()).await?;
+            }
+            return Ok(writer.returned);
         }
         let rows = front.filled(table, rows).await?;
         let overlay = Overlay::default().giving(Given::Touched, table, rows.columns().to_vec())?;

@@ -12,9 +12,10 @@ use arrow::{
 };
 use tallyfold_ledger::{Advance, Step};
 use tallyfold_model::{BatchId, Code, Error, Reason, Result, Table, TableId};
+use tokio::time::Instant;
 
 use super::held::too_large;
-use crate::Front;
+use crate::{Front, ask::before};
 
 impl Front {
     /// Gives the next numbers to the rows that lack a serial column, or have NULL there. `id` is the table's in the ledger.
@@ -23,6 +24,7 @@ impl Front {
         mut rows: RecordBatch,
         table: &Table,
         id: TableId,
+        deadline: Instant,
     ) -> Result<RecordBatch> {
         for at in Vec::from_iter(table.spec.declared.serials()) {
             let (name, count) = (&table.spec.columns[at].name, rows.num_rows());
@@ -39,8 +41,8 @@ impl Front {
                         Error::new(Code::BadRow, format!("column {name:?} is NOT NULL"))
                             .because(Reason::NullRefused)
                     })?;
-                    let mut taken =
-                        self.take_numbers(id, at, lacking as u64).await?.map(|it| it as i64 + 1);
+                    let taking = self.take_numbers(id, at, lacking as u64);
+                    let mut taken = before(deadline, taking).await?.map(|it| it as i64 + 1);
                     Arc::new(Int64Array::from_iter(
                         given
                             .as_primitive::<Int64Type>()

@@ -24,8 +24,9 @@ use super::{
     insert::slices_of,
     key_states::KeyStates,
     origins::Trace,
+    proposals::Proposals,
 };
-use crate::Front;
+use crate::{Front, ask::before};
 
 /// Where nothing needs all of a statement's rows at once, it works on so many at a time.
 const CHUNK_BYTES: usize = 8 << 20;
@@ -56,8 +57,11 @@ pub(super) struct Writer<'a> {
     /// Whether it has checked that the keys of the transaction's earlier statements still have the rows they had.
     pub has_checked_keys: bool,
     pub trace: Trace,
+    /// Where an `INSERT` that may be redone keeps its rows.
+    pub proposals: Option<&'a mut Proposals>,
     count: u64,
-    returned: HeldRows,
+    /// What its `RETURNING` reads.
+    pub returned: HeldRows,
 }
 
 /// Some rows and what is done to them, as [`Part::changes`] gives them.
@@ -90,6 +94,7 @@ impl<'a> Writer<'a> {
             upserted,
             has_checked_keys: false,
             trace: Trace::default(),
+            proposals: None,
             count: 0,
             returned,
         }
@@ -123,10 +128,10 @@ impl<'a> Writer<'a> {
                             self.batches_to_update(write, outcome).boxed().await?
                     {
                         drop((rows, held));
-                        let before = self.writes.clone();
+                        let earlier = self.writes.clone();
                         match self.update_each(part, batches).boxed().await {
                             // A stream needs no sandbox, and so takes larger rows and batches.
-                            Err(Error { code: Code::TooLarge, .. }) => *self.writes = before,
+                            Err(Error { code: Code::TooLarge, .. }) => *self.writes = earlier,
                             outcome => break outcome?,
                         }
                         self = Self::new(
@@ -214,10 +219,12 @@ impl<'a> Writer<'a> {
         let (front, mut id) = (self.front, table.id);
         if table.spec.declared.serials().next().is_some() {
             let pending = self.writes.pending_rows(table)?;
-            pending.reserve_id(front).await?;
+            before(self.request.deadline(), pending.reserve_id(front)).await?;
             id = pending.table.id;
         }
-        let rows = rows.and_then(move |rows| front.numbered(rows, table, id)).boxed();
+        let request = &self.request.clone();
+        let rows =
+            rows.and_then(move |it| front.numbered(it, table, id, request.deadline())).boxed();
         if table.spec.primary_key.is_none() && self.write.is_none_or(|it| it.returning.is_none()) {
             self.count = self
                 .front
@@ -233,12 +240,11 @@ impl<'a> Writer<'a> {
         }
         let mut seen = 0;
         let check = |slice: RecordBatch| {
-            let before = seen;
+            let earlier = seen;
             seen += slice.num_rows();
-            aside(
-                batch_bytes(&slice) > QUICK_BYTES,
-                async move { conform(&table.spec, &slice, before) },
-            )
+            aside(batch_bytes(&slice) > QUICK_BYTES, async move {
+                conform(&table.spec, &slice, earlier)
+            })
         };
         let mut rows = pin!(rows.and_then(check).fuse());
         // Rows are held in memory that all queries share, so they do not wait for the client of a `COPY`.
@@ -252,11 +258,16 @@ impl<'a> Writer<'a> {
             let written = match &table.spec.primary_key {
                 Some(key) => {
                     let on_conflict = self.write.map_or(&OnConflict::Fail, |it| &it.on_conflict);
-                    aside(
-                        batch_bytes(&rows) > QUICK_BYTES,
-                        self.insert_keys(key, rows, on_conflict),
-                    )
-                    .await?
+                    let (is_heavy, deadline) =
+                        (batch_bytes(&rows) > QUICK_BYTES, self.request.deadline());
+                    let inserting = async {
+                        if let Some(proposals) = &mut self.proposals {
+                            proposals.add(front, key, &rows).boxed().await;
+                        }
+                        let proposed = self.look_up(key, rows).await?;
+                        self.insert_keys(key, proposed, on_conflict).await
+                    };
+                    before(deadline, aside(is_heavy, inserting)).await?
                 }
                 None => self.add(&rows).await.map(|()| rows)?,
             };
@@ -316,7 +327,12 @@ impl<'a> Writer<'a> {
 
     /// Runs one of the statement's queries.
     pub async fn read(&self, select: &Select, overlay: Overlay) -> Result<Answer> {
-        self.binding.read(&self.request, select, overlay).await
+        let answer = self.binding.read(&self.request, select, overlay).await?;
+        // To redo a key with a value that was made from its former row would lose the rival's write.
+        if answer.tables.iter().any(|it| it.id == self.table.id) {
+            self.proposals.iter().for_each(|it| it.abandon());
+        }
+        Ok(answer)
     }
 
     pub async fn change(&mut self, all: Vec<Changes>) -> Result<()> {

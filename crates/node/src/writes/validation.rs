@@ -13,11 +13,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{try_join, try_join3},
+    stream,
+};
 use tallyfold_ledger::{
     CheckedWrites, CountedRows, Lock, LockRequest, Step, Transaction, conflict,
 };
-use tallyfold_model::{Catalog, Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan};
+use tallyfold_model::{
+    Catalog, Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan, Tombstone,
+};
 use tallyfold_query::{Overlay, QueryRequest};
 use tokio::time::{Instant, timeout};
 
@@ -114,9 +120,13 @@ impl<'a> Validation<'a> {
         redo: Option<&mut Redo<'_>>,
         through: Snapshot,
     ) -> Result<Transaction> {
-        let is_redone = redo.is_some();
+        let mut is_redone = false;
         if let Some(redo) = redo {
-            redo.catch_up(writes, self.unchecked(redo.first_read(), through)).await?;
+            match redo.catch_up(writes, self.unchecked(redo.first_read(), through)).await {
+                // Where the changes cannot be read, the keys themselves may still show that none was touched.
+                Err(Error { code: Code::SerializationFailure, .. }) if !redo.has_redone() => {}
+                outcome => is_redone = outcome.map(|()| true)?,
+            }
         }
         let mut steps = writes.steps.clone();
         for (&id, reads) in writes.reads.iter().filter(|(_, it)| it.written.is_some()) {
@@ -129,6 +139,11 @@ impl<'a> Validation<'a> {
             }
             if !is_redone && !self.is_untouched(&table, reads, &writes.steps, through).await? {
                 self.check(&table, reads, &writes.steps, through).await?;
+            }
+            if !table.is_keyed() && !writes.is_unannounced {
+                for rows in writes.steps.deletions(id) {
+                    self.require_none_replaced(&table, rows, through).await?;
+                }
             }
             for rows in writes.steps.deletions(id).filter(|_| reads.only_deletes) {
                 self.check_removal(&table, rows, false, self.unchecked(rows.through, through))
@@ -184,6 +199,38 @@ impl<'a> Validation<'a> {
             }
             Err(error) if !is_untried(&error) => Err(error),
             _ => Err(revived()),
+        }
+    }
+
+    /// A client that has heard of its deletion must not find the row again, in a batch that replaced the row's own
+    /// before the commit. This fails if any batch was replaced, and some of the deletion's rows have gone.
+    async fn require_none_replaced(
+        &self,
+        table: &Table,
+        rows: &CountedRows,
+        through: Snapshot,
+    ) -> Result<()> {
+        let Front { gateway, ledger, .. } = self.front;
+        let span = self.unchecked(rows.through, through);
+        let times = rows.predicate.zone_map.times.unwrap_or(TimeSpan::ALL);
+        let is_replaced =
+            |it: &Tombstone| it.replacement.is_some_and(|it| it != Tombstone::NO_REPLACEMENT);
+        if !ledger.has_retracted(table.id, times, span)?
+            || !ledger.retractions(table.id, TimeSpan::ALL, span)?.iter().any(is_replaced)
+        {
+            return Ok(());
+        }
+        let matching = Overlay::default().matching(gateway, table, &rows.predicate)?;
+        let count = |at| gateway.count(self.request, table, matching.clone(), at);
+        let added = async {
+            let later = matching.clone().saved_after(span.after);
+            let rows = gateway.rows(self.request, table, later, through).await?;
+            rows.try_fold(0, |sum, it| std::future::ready(Ok(sum + it.num_rows() as u64))).await
+        };
+        match try_join3(count(span.after), count(through), added).await {
+            Ok((then, now, added)) if then + added == now => Ok(()),
+            Err(error) if !is_untried(&error) => Err(error),
+            _ => Err(conflict(format!("replaced a batch of {:?}", rows.name))),
         }
     }
 

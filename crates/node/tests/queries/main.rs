@@ -12,7 +12,8 @@
 //! - `rewrites::*` fetches, lists and retracts batches whose columns an `ALTER TABLE` has filled, also by
 //!   rewriting them as `version_11` did. `fills::*` compares such columns with written ones.
 //! - `shared_batches::*` retracts batches whose updated rows lie beside those of others.
-//! - `redoing::*` changes keys under a large `UPDATE` or `MERGE`.
+//! - `redoing::*` changes keys under a large `UPDATE`, `MERGE` or upsert.
+//! - `starving::*` has writes end beside expiry, erasure, locks and what other sessions hold.
 //! - `moves::*` moves half the meters to another partition, and holds later windows to a budget.
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
@@ -84,6 +85,7 @@ mod shared_batches;
 mod sharing;
 mod shortcuts;
 mod shuffles;
+mod starving;
 mod state_tables;
 mod statements;
 mod stragglers;
@@ -143,6 +145,7 @@ fn main() {
         ("erased_keys", erased_keys::STORIES),
         ("corrections", corrections::STORIES),
         ("redoing", redoing::STORIES),
+        ("starving", starving::STORIES),
         ("removals", removals::STORIES),
         ("subtraction", subtraction::STORIES),
         ("binding", binding::STORIES),

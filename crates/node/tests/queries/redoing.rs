@@ -1,9 +1,10 @@
-//! A large `UPDATE` or `MERGE` that commits by itself redoes the keys which others change under it.
+//! A large `UPDATE`, `MERGE` or upsert that commits by itself redoes the keys which others change under it.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, TryStreamExt, future::try_join};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use serde_json::{Value, json};
 use tallyfold_model::{BatchId, Code, Snapshot};
 use tallyfold_net::Weather;
@@ -22,6 +23,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_redone_key_keeps_no_copy_of_a_row_that_it_has_lost", || no_copies().boxed_local()),
     ("a_stale_row_with_a_higher_version_does_not_count", || higher_version().boxed_local()),
     ("only_a_lone_statement_with_an_untold_count_is_redone", || not_redone().boxed_local()),
+    ("a_redone_upsert_follows_a_plain_model", || upserts().boxed_local()),
+    ("an_upsert_that_reads_its_table_is_not_redone", || reading_upsert().boxed_local()),
 ];
 
 const SETUP: Setup = Setup { name: "redoing", nodes: 6, sites: 3, tune: |_| {} };
@@ -116,6 +119,8 @@ async fn like_a_later_run() -> Result<()> {
     let merge = format!(
         "MERGE INTO # t USING {source} s ON t.k = s.k AND s.ts = t.ts WHEN MATCHED AND is_estimate THEN UPDATE SET v = v + s.k"
     );
+    let upsert =
+        format!("INSERT INTO # AS t SELECT k, ts, k, true, 7 FROM {source} s ON CONFLICT (k, ts)");
     let statements = [
         "UPDATE # SET v = v + 100 WHERE is_estimate RETURNING k, v".to_owned(),
         "UPDATE # SET v = -v, version = CASE v WHEN 1 THEN 99 ELSE version END WHERE is_estimate RETURNING k, v * 2".into(),
@@ -123,12 +128,13 @@ async fn like_a_later_run() -> Result<()> {
         format!("UPDATE # t SET v = v + s.k FROM {source} s WHERE s.k = t.k AND is_estimate RETURNING t.k, s.k + v"),
         format!("{merge} RETURNING t.k, v"),
         format!("{merge} WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.ts, 0, true, 9) RETURNING t.k, v"),
+        format!("{upsert} DO UPDATE SET v = t.v + excluded.v WHERE t.is_estimate RETURNING k, v"),
     ];
     let options = ["", ", version_column = 'version'"];
     let cases = statements.iter().flat_map(|sql| options.map(|options| (sql, options)));
     for (nth, (sql, options)) in cases.enumerate() {
         let [redone, plain] = ["redone", "plain"].map(|it| format!("{it}_{nth}"));
-        let inserts = sql.contains("INSERT");
+        let (inserts, deletes) = (sql.contains("INSERT"), !sql.contains("THEN INSERT"));
         let rivals = async |table: &str| {
             save(&cluster, table, 2, [(1, 10, true, 2), (2, 20, false, 2), (3, 1, true, 1)])
                 .await?;
@@ -138,9 +144,10 @@ async fn like_a_later_run() -> Result<()> {
             retract(&cluster, table, 1).await?;
             if inserts {
                 save(&cluster, table, 5, [(KEYS, 5, true, 1), (KEYS + 1, 6, false, 1)]).await?;
-            } else {
+            }
+            if deletes {
                 cluster.ask(&format!("DELETE FROM {table} WHERE k IN (4, 6)"), None).await?;
-                save(&cluster, table, 5, [(6, 60, true, 0)]).await?;
+                save(&cluster, table, 6, [(6, 60, true, 0)]).await?;
             }
             anyhow::Ok(())
         };
@@ -150,6 +157,8 @@ async fn like_a_later_run() -> Result<()> {
         let answer = commit(&cluster, writes, None).await.context(sql.clone())?;
         let answer = answer.context("nothing was redone")?;
         let count = answer.rows_affected;
+        let session = Some(answer.session.clone());
+        cluster.put(QueryRequest { session, ..QueryRequest::new("SELECT 1") }).await?;
         let mut returned = crate::cluster::Reply::of(answer).await?.rows;
 
         create(&cluster, &plain, options).await?;
@@ -212,5 +221,71 @@ async fn not_redone() -> Result<()> {
     let codes = errors.map(|it| it.map(|it| it.code));
     ensure!(codes == [Some(Code::SerializationFailure); 3], "{codes:?}");
     ensure!(rows_of(&cluster, "SELECT max(v) FROM t").await? == json!([[20]]));
+    Ok(())
+}
+
+/// The sizes are drawn, so that the proposed rows lie in memory, in one piece or in many.
+async fn upserts() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    for seed in 0..12 {
+        let (mut random, table) = (Chance::seed_from_u64(seed), &format!("t{seed}"));
+        let (proposed, updates) =
+            (random.random_range(1100..[1200, 9000][seed as usize % 2]), seed % 3 > 0);
+        let taken = random.random_range(1..if updates { proposed } else { 50 });
+        let options = ["", " WITH (version_column = 'version')"][seed as usize / 6];
+        let columns =
+            "k BIGINT PRIMARY KEY, ts TIMESTAMP, v BIGINT, is_estimate BOOLEAN, version BIGINT";
+        cluster.ask(&format!("CREATE TABLE {table} ({columns}){options}"), None).await?;
+        save(&cluster, table, 0, (0..taken).map(|k| (k, 1, true, 1))).await?;
+        let action = match updates {
+            true => "UPDATE SET v = t.v + excluded.v WHERE t.is_estimate",
+            false => "NOTHING",
+        };
+        let source = format!(
+            "SELECT k, NULL, k * 10, true, 1 FROM generate_series(0, {proposed} - 1) g (k)"
+        );
+        let sql = format!("INSERT INTO {table} AS t {source} ON CONFLICT (k) DO {action}");
+        let writes = begin(&cluster, &sql).await?;
+
+        let mut model = BTreeMap::from_iter((0..taken).map(|k| (k, (1, true))));
+        for seq in 1..random.random_range(2..6) {
+            let keys = [(); 20].map(|()| random.random_range(0..proposed + 50));
+            let rows = BTreeMap::from_iter(keys.map(|k| (k, (seq, random.random_bool(0.7)))));
+            save(&cluster, table, seq, rows.iter().map(|(&k, &(v, open))| (k, v, open, 1))).await?;
+            model.extend(rows);
+            let deleted = random.random_range(0..taken);
+            cluster.ask(&format!("DELETE FROM {table} WHERE k = {deleted}"), None).await?;
+            model.remove(&deleted);
+        }
+        let count = commit(&cluster, writes, None).await?.and_then(|it| it.rows_affected);
+        let mut written = 0;
+        // A key that it has passed over stays so, whatever has become of it since.
+        for k in if updates { 0 } else { taken }..proposed {
+            match model.get(&k) {
+                Some(&(v, true)) if updates => model.insert(k, (v + k * 10, true)),
+                Some(_) => continue,
+                None => model.insert(k, (k * 10, true)),
+            };
+            written += 1;
+        }
+        let expected = Vec::from_iter(model.iter().map(|(k, (v, _))| [k, v]));
+        let rows = rows_of(&cluster, &format!("SELECT k, v FROM {table} ORDER BY k")).await?;
+        ensure!(rows == json!(expected) && count == Some(written), "seed {seed}: {count:?}");
+    }
+    Ok(())
+}
+
+async fn reading_upsert() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    create(&cluster, "t", "").await?;
+    cluster.ask("CREATE VIEW seen AS SELECT * FROM t", None).await?;
+    for (seq, source) in [(2, "t"), (3, "seen")] {
+        let rows = format!("INSERT INTO t (k, ts, v) SELECT k, ts, v + 1 FROM {source}");
+        let sql = format!("{rows} ON CONFLICT (k, ts) DO UPDATE SET v = excluded.v");
+        let writes = begin(&cluster, &sql).await?;
+        save(&cluster, "t", seq, [(2, 20 * seq, true, 1)]).await?;
+        let error = commit(&cluster, writes, None).await.err().map(|it| it.code);
+        ensure!(error == Some(Code::SerializationFailure), "{source}: {error:?}");
+    }
     Ok(())
 }

@@ -2,10 +2,10 @@
 
 use futures::FutureExt;
 use pgwire::messages::response::TransactionStatus;
-use tallyfold_model::{Code, Error};
-use tallyfold_node::{Caller, Front, Writes};
-use tallyfold_query::{Answer, QueryRequest};
-use tokio::time::Instant;
+use tallyfold_model::Error;
+use tallyfold_node::Caller;
+use tallyfold_query::QueryRequest;
+use tokio::time::{Instant, sleep};
 
 use super::{Session, rows_of};
 use crate::{
@@ -67,7 +67,12 @@ impl Session {
 
     /// A client that hears of the end of its transaction may count on its advisory locks being free.
     async fn await_unlocks(&self) {
-        self.door.front.await_unlocks(self.pid).await;
+        let timed_out = async {
+            let timeout = self.settings.request("").map(|it| it.timeout).unwrap_or_default();
+            sleep(timeout.saturating_sub(self.last_arrival.elapsed())).await
+        };
+        let ended = self.cancel.or_requested(timed_out);
+        Box::pin(self.door.front.await_unlocks(self.pid, ended)).await;
     }
 
     pub(super) async fn control(&mut self, link: &mut Link, control: Control<'_>) -> Result<Rows> {
@@ -200,7 +205,8 @@ impl Session {
         let mut request = self.request(link, "COMMIT").await?;
         if let Some(write) = &own_write {
             let started = Instant::now().checked_sub(write.elapsed);
-            request = QueryRequest { rights: request.rights, started, ..write.request.clone() };
+            let QueryRequest { rights, session, .. } = request;
+            request = QueryRequest { rights, session, started, ..write.request.clone() };
         }
         // Another try might return other rows than those which the client has been given.
         let may_repeat = |write: &Write| is_lone && (count == Count::Untold || !write.has_rows);
@@ -208,17 +214,13 @@ impl Session {
         let writes =
             self.transaction.take_writes(self.settings.isolation(), &front.last_catalog())?;
         let zone = request.zone;
+        let caller = Caller { pid: Some(self.pid), ..Caller::plain(super::PROTOCOL) };
         let committing = async {
             let Some(write) = own_write.filter(may_repeat) else {
                 return front.commit(writes, &request).await.map(|_| None);
             };
             let told = write.rows_affected.filter(|_| count == Count::Told);
-            let answer = match front.commit_lone(writes, &request, told).await {
-                Err(Error { code: Code::SerializationFailure, .. }) => {
-                    Some(write_again(front, request, told).await?)
-                }
-                outcome => outcome?.filter(|_| told.is_none()),
-            };
+            let answer = front.commit_or_repeat(writes, request, told, caller).await?;
             Ok(answer.map(|it| (it, write.tag)))
         };
         Ok(self.cancel.or(link, committing.boxed()).await??.map(|(answer, tag)| {
@@ -234,32 +236,6 @@ impl Session {
         match self.commit_sent.is_set() && report.state != in_doubt.state {
             true => Report { severity: report.severity, ..in_doubt },
             false => report,
-        }
-    }
-}
-
-/// Runs a lone write again that has lost to a rival. If the client has been told a count, that is all
-/// it has seen of the first try, so only a try with the same count may commit.
-async fn write_again(
-    front: &Front,
-    request: QueryRequest,
-    told: Option<u64>,
-) -> tallyfold_model::Result<Answer> {
-    let caller = || Caller::plain(super::PROTOCOL);
-    if told.is_none() {
-        return Ok(front.ask(request, caller()).await?.0);
-    }
-    let deadline = request.deadline();
-    loop {
-        let mut writes = Writes::default();
-        let (answer, _) = front.ask_in(&mut writes, request.clone(), caller()).await?;
-        if answer.rows_affected != told {
-            let message = "another transaction has changed the rows that this one has counted";
-            return Err(Error::new(Code::SerializationFailure, message));
-        }
-        match front.commit_lone(writes, &request, told).await {
-            Err(Error { code: Code::SerializationFailure, .. }) if Instant::now() < deadline => {}
-            outcome => return outcome.map(|_| answer),
         }
     }
 }

@@ -54,6 +54,8 @@ pub struct Session {
     /// Set from a commit until its client goes on, and so has been told of it.
     pub commit_sent: CommitSent,
     pub transaction: Transaction,
+    /// When its last message or statement came.
+    pub last_arrival: Instant,
     cadence: Cadence,
     temporary_schema: Option<String>,
 }
@@ -124,6 +126,7 @@ impl Session {
             seen: None,
             commit_sent: CommitSent::default(),
             transaction,
+            last_arrival: Instant::now(),
             cadence,
             temporary_schema: None,
         }
@@ -159,6 +162,7 @@ impl Session {
     /// Runs `sql`, which was made from the client's `original`.
     pub async fn run(&mut self, link: &mut Link, sql: &str, original: &str) -> Result<Rows> {
         self.admit(sql)?;
+        self.last_arrival = Instant::now();
         self.transaction.last_write.iter_mut().for_each(|write| write.is_last = false);
         let words = words_of_command(sql)?;
         let words: Vec<_> = words.iter().map(String::as_str).collect();

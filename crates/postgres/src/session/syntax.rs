@@ -11,12 +11,12 @@ use crate::{
 };
 
 impl Session {
-    /// Changes nothing, and looks up no name: earlier statements may yet create it.
-    pub async fn check_syntax(&mut self, link: &mut Link, sql: &str) -> Result<()> {
+    /// Changes nothing, and looks up no name: earlier statements may yet create it. `sql` was made from `original`.
+    pub async fn check_syntax(&mut self, link: &mut Link, sql: &str, original: &str) -> Result<()> {
         let Some(part) = part_for_gateway(sql)? else { return Ok(()) };
         let checking = self.door.front.check_syntax(self.request(link, &part).await?);
         let checked = self.cancel.or(link, checking).await?;
-        checked.map_err(|error| Report::located(error, &part, sql))
+        checked.map_err(|error| Report::located(error, &part, original))
     }
 }
 

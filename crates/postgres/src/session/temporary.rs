@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{OWN_TEMPORARY, OnCommit, PUBLIC, SearchPath};
+use tallyfold_model::{OWN_TEMPORARY, OnCommit, PUBLIC, SearchPath, TableId};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::full_name;
 
 use super::Session;
-use crate::{link::Link, report::Result};
+use crate::{
+    link::Link,
+    report::{Report, Result},
+};
+
+type AtCommit = (TableId, OnCommit);
 
 impl Session {
     /// Gives the session its schema once a statement may need one. Until then it shares the caches of all others.
@@ -38,6 +43,8 @@ impl Session {
     /// Lets a request find the session's temporary tables. A token that owns any schema owns this one too.
     pub(super) fn with_temporary(&self, mut request: QueryRequest) -> Result<QueryRequest> {
         if let Some(own) = &self.temporary_schema {
+            let is_live = self.door.front.last_catalog().require_live_session(own);
+            is_live.map_err(|why| Report::error("57P01", why.message).fatal())?;
             let usual = || SearchPath { schemas: vec![PUBLIC.into()], temporary: None }.into();
             Arc::make_mut(request.search_path.get_or_insert_with(usual)).temporary =
                 Some(own.clone());
@@ -47,28 +54,38 @@ impl Session {
         Ok(request)
     }
 
-    /// Carries out `ON COMMIT`, as the last thing in a transaction.
+    /// Carries out `ON COMMIT`, as the last thing in a transaction. Most tables are empty still, and need nothing.
     pub(super) async fn end_temporaries(&mut self, link: &mut Link) -> Result<()> {
         for (name, on_commit) in self.temporaries()? {
             let sql = match on_commit {
-                Some(OnCommit::Drop) => format!("DROP TABLE {} CASCADE", full_name(&name)),
-                Some(OnCommit::DeleteRows) => format!("TRUNCATE {}", full_name(&name)),
-                None => continue,
+                Some((_, OnCommit::Drop)) => format!("DROP TABLE {} CASCADE", full_name(&name)),
+                Some((id, OnCommit::DeleteRows))
+                    if self.transaction.writes.steps().has_inserted(id) =>
+                {
+                    format!("TRUNCATE {}", full_name(&name))
+                }
+                _ => continue,
             };
-            self.ask(link, &sql, &sql).await?;
+            // What the client has set for its own statements does not bind this one.
+            let request = QueryRequest {
+                as_of: None,
+                as_of_micros: None,
+                is_read_only: false,
+                ..self.request(link, &sql).await?
+            };
+            self.answer(link, request, &sql).await?;
         }
         Ok(())
     }
 
-    /// The names of its temporary tables and views, as its transaction sees them.
-    fn temporaries(&self) -> Result<Vec<(String, Option<OnCommit>)>> {
+    /// The names of its temporary tables and views, as its transaction sees them, and what each needs at a commit.
+    fn temporaries(&self) -> Result<Vec<(String, Option<AtCommit>)>> {
         let Some(own) = &self.temporary_schema else { return Ok(Vec::new()) };
         let catalog = self.transaction.writes.steps().applied_to(self.door.front.last_catalog())?;
         let names = catalog.relation_names().filter(|name| catalog.split(name).0 == own);
-        Ok(names
-            .map(|name| {
-                (name.into(), catalog.table(name).ok().and_then(|it| it.spec.declared.on_commit))
-            })
-            .collect())
+        let at_commit = |name| {
+            catalog.table(name).ok().and_then(|it| Some((it.id, it.spec.declared.on_commit?)))
+        };
+        Ok(names.map(|name| (name.into(), at_commit(name))).collect())
     }
 }

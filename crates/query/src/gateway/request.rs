@@ -73,6 +73,8 @@ pub struct QueryRequest {
     pub zone: SessionZone,
     /// Where its session looks for names, unless that is only `public`.
     pub search_path: Option<Arc<SearchPath>>,
+    /// Whether it clears away what that session has left behind.
+    pub outlives_session: bool,
     /// What it has begun to read. Even if it then fails, its error may tell of those rows.
     pub reads: Arc<Mutex<ReadSet>>,
     /// Whether its commit may have taken effect.
@@ -109,6 +111,10 @@ impl QueryRequest {
     /// The catalog as it sees it: the committed one, with the changes of its own transaction, and
     /// without the tables that its token is not for. A statement must find its names nowhere else.
     pub fn catalog(&self, committed: Arc<Catalog>) -> Result<Arc<Catalog>> {
+        let temporary = self.search_path.as_ref().and_then(|it| it.temporary.as_ref());
+        if let Some(schema) = temporary.filter(|_| !self.outlives_session) {
+            committed.require_live_session(schema)?;
+        }
         let catalog = match &self.transaction {
             Some(transaction) => transaction.applied_to(committed)?,
             None => committed,
@@ -190,6 +196,7 @@ impl QueryRequest {
             delay_micros: 0,
             zone: SessionZone::UTC,
             search_path: None,
+            outlives_session: false,
             reads: Arc::default(),
             commit_sent: CommitSent::default(),
             runs: None,

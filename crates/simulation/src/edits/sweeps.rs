@@ -1,4 +1,4 @@
-//! A large `UPDATE` runs again and again, while batches correct its keys, and so is redone key by key.
+//! A large `UPDATE` or upsert runs again and again, while batches correct its keys, and so is redone key by key.
 //!
 //! Each such *sweep* writes its number into the log of every open row. A correction empties a row's log, and may
 //! close the row. The log of a row then says which sweeps have taken effect on its last correction.
@@ -58,7 +58,14 @@ impl Edits {
             while goes_on() {
                 self.rest(2000).await;
                 let (seen, nth) = (self.record.lock().seen, sweeps.len());
-                let sql = format!("UPDATE {TABLE} SET log = log || ' {nth}' WHERE is_open");
+                let change = format!("SET log = t.log || ' {nth}' WHERE t.is_open");
+                let keys = format!("SELECT k FROM generate_series(0, {KEYS} - 1) g (k)");
+                let sql = match nth % 3 {
+                    2 => format!(
+                        "INSERT INTO {TABLE} AS t (k) {keys} ON CONFLICT (k) DO UPDATE {change}"
+                    ),
+                    _ => format!("UPDATE {TABLE} t {change}"),
+                };
                 let reply = self.run(sql).await;
                 tracing::info!("sweep {nth}: {reply:?}");
                 sweeps.push(Sweep { seen, snapshot: reply.ok().map(|(snapshot, _)| snapshot) });

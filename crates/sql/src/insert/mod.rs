@@ -19,7 +19,10 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Column, ColumnDefault, Error, Reason, Table, time::SessionZone};
 
 pub(crate) use self::uncommitted::{is_own_rows, with_slots_for_own_rows, with_uncommitted};
-pub use self::{repeated::RepeatedInsert, uncommitted::encode_rows};
+pub use self::{
+    repeated::RepeatedInsert,
+    uncommitted::{decode_rows, encode_rows},
+};
 use crate::{
     Clock, OutputColumn, Planner, Query, Select,
     ddl::column_position,

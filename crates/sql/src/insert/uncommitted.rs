@@ -31,6 +31,11 @@ pub fn encode_rows(rows: &RecordBatch) -> tallyfold_model::Result<Vec<u8>> {
     write_batch(rows)
 }
 
+/// The rows that [`encode_rows`] was given.
+pub fn decode_rows(bytes: bytes::Bytes) -> tallyfold_model::Result<RecordBatch> {
+    crate::sandboxed::read_batch(bytes)
+}
+
 /// A transaction's rows that come as an input of the query, like a fragment's result.
 struct Streamed {
     table: TableId,

@@ -108,9 +108,13 @@ impl Write {
     pub fn is_key_by_key(&self, table: &TableSpec) -> bool {
         let keeps_to_its_key = |part: &Part| match part.verb {
             Verb::Update => !part.sets_key(table),
-            _ => part.verb == Verb::Insert && self.inserts_sought_keys,
+            Verb::Insert => {
+                self.inserts_sought_keys || !matches!(self.on_conflict, OnConflict::Fail)
+            }
+            _ => false,
         };
-        table.primary_key.is_some() && self.parts.iter().all(keeps_to_its_key)
+        let mut parts = self.parts.iter().chain(self.on_conflict.part());
+        table.primary_key.is_some() && parts.all(keeps_to_its_key)
     }
 
     /// What its client must be allowed. If it turns out to change a key, its commit needs `Remove` too.

@@ -1,6 +1,10 @@
 //! An advisory lock ends with its transaction, and a try fails only if another transaction holds it.
 
-use std::{net::TcpStream, thread, time::Duration};
+use std::{
+    net::TcpStream,
+    thread,
+    time::{Duration, Instant},
+};
 
 use nix::sys::signal::Signal;
 
@@ -70,4 +74,26 @@ fn a_lock_that_is_let_go_in_an_outage_is_free_after_it() {
     [1, 2].into_iter().for_each(|nth| signal(cluster.node(nth).pid, Signal::SIGCONT));
     assert_eq!(heard, "C Z");
     eventually("the lock is free", || is_free(&mut other, 7));
+}
+
+#[test]
+fn neither_a_release_nor_a_serial_number_outlasts_the_timeout() {
+    let cluster = Cluster::start(3);
+    let [mut holder, mut copier] = [(); 2].map(|()| Client::ready(&cluster));
+    holder.ask("CREATE TABLE t (id SERIAL, n INT)");
+    holder.ask("BEGIN; SELECT pg_advisory_xact_lock(1); SET statement_timeout = 1000");
+    copier.ask("SET statement_timeout = 5000");
+    copier.socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    // The first byte of the reply says that the `COPY` has begun.
+    copier.say(b'Q', "COPY t (n) FROM STDIN\0").socket.peek(&mut [0]).unwrap();
+    [1, 2].into_iter().for_each(|node| signal(cluster.node(node).pid, Signal::SIGSTOP));
+    let began = Instant::now();
+    for sql in ["SELECT * FROM t", "ROLLBACK", "SHOW TimeZone"] {
+        holder.ask(sql);
+    }
+    let took = began.elapsed();
+    let heard = copier.say(b'd', "7\n").say(b'c', "").hear();
+    [1, 2].into_iter().for_each(|node| signal(cluster.node(node).pid, Signal::SIGCONT));
+    assert!(took < Duration::from_secs(20), "{took:?}");
+    assert_eq!(heard, "G 57014 Z");
 }

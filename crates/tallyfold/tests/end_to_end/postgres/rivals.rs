@@ -137,3 +137,28 @@ async fn a_drop_spares_a_view_that_has_been_renamed() {
     cluster.ask("ALTER MATERIALIZED VIEW draft RENAME TO totals").await;
     expect(&mut client, &[("COMMIT", "40001 Z")]);
 }
+
+#[tokio::test]
+async fn a_lone_update_is_tried_again_under_a_row_limit_and_beside_a_temporary_table() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (k INT PRIMARY KEY, n INT)").await;
+    cluster.ask("INSERT INTO t VALUES (1, 0)").await;
+    let count = |mut client: Client<_>| {
+        client.ask("CREATE TEMPORARY TABLE staging (n INT) ON COMMIT DELETE ROWS");
+        for _ in 0..8 {
+            client.say(b'P', "\0UPDATE t SET n = n + 1 RETURNING k::text\0\0\0").say(b'B', [0; 8]);
+            let heard = client.say(b'E', [0, 0, 0, 0, 1]).say(b'S', "").hear();
+            assert_eq!(heard.replace(" N", ""), "1 2 1 s Z");
+        }
+        let late = "BEGIN; INSERT INTO staging VALUES (1); SET TRANSACTION READ ONLY; COMMIT";
+        assert_eq!(client.ask(late), "C C C C Z");
+        assert_eq!(client.ask("SELECT count(*) FROM staging"), "T N 0 C Z");
+    };
+    thread::scope(|scope| {
+        for client in [(); 3].map(|()| Client::ready(&cluster)) {
+            client.socket.set_nodelay(true).unwrap();
+            scope.spawn(|| count(client));
+        }
+    });
+    assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[24]]));
+}
