@@ -107,6 +107,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [own-keys](own-keys.md) | A worker proves its keys by its rows, and hears of a hand-over before it can be refused. | Yes |
 | [superseded-rows](superseded-rows.md) | Each replica works out by itself which of a key's rows count, and scans mask the rest. | Yes |
 | [resolver-backlog](resolver-backlog.md) | The resolver divides its work by snapshots, and slows writers when it is behind. | Yes |
+| [limits-of-the-resolver](limits-of-the-resolver.md) | One recount serves many retractions, pages are cut by key, and chores take grants from the pool. | Yes |
 | [loading-across-sites](loading-across-sites.md) | The window for new keys follows the round trip, and bulk senders compress. | Yes |
 | [turns-of-bulk-rows](turns-of-bulk-rows.md) | A large batch waits for a turn before its commit, while its shard has readers. | Yes |
 | [sorted-elections](sorted-elections.md) | Many contested keys are settled by one sort, and not by a search for each. | Yes |

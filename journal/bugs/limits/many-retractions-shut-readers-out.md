@@ -8,6 +8,6 @@ crash or hang · plain use · P44, D76
 
 **Cause.** By reading, crates/store/src/shard_state/removals.rs:220 ends a step at each removal. Each step reads every page of marks that may name the batch, and searches the history for those keys (resolver/step.rs:252). So the work is retractions times history. crates/ingest/src/replica/backpressure.rs holds back only copies.
 
-**Fix.** It is open. This has been proposed: Recount a run of removals in one pass, giving each mark its own snapshot. Have a retraction wait, or get a 429, while its shard's resolver lags.
+**Fix.** A step no longer ends at a retraction. It takes its new rows as if nothing had been retracted, and one recount then replays the rows of each doubted key ([the design](../../limits-of-the-resolver.md)). A retraction of a keyed batch also asks the backpressure of its replicas, which count its rows with the largest batches. That costs it one look-up and one round trip, once version 13 is active.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case; `keyed::limits::a_run_of_retractions_amid_live_batches_reads_the_history_once` and `keyed::a_step_with_many_retractions_is_right_about_each_of_its_snapshots` of the store; `retractions_are_slowed_while_most_resolvers_lag` of the stories.

@@ -8,6 +8,6 @@ crash or hang · unusual use · P51, D93
 
 **Cause.** By reading, crates/store/src/superseded/files.rs:55 keeps all marks of a batch in one page, at 48 bytes each. Line 187 decodes it whole for every read, in no budget, and it is too large to be cached. Scans then copy its keys again (masks/losers.rs).
 
-**Fix.** It is open. This has been proposed: Split a batch's marks into pages by key, and read only those that a tile or key needs, within the scan's budget.
+**Fix.** Pages are cut by key within a large batch, and scans, searches and the resolver take marks and rows some at a time ([the design](../../limits-of-the-resolver.md)). Either query now takes a node to 98 MiB. The list has a new format, so each replica works it out again or takes a peer's, as this release had it do already. A tile with millions of marks is searched once for each round of them, and then its mask is cached.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case; `keyed::limits::the_marks_of_a_large_batch_lie_in_small_pages`; and the random stories of keyed shards, whose budget of 1 KiB cuts nearly every batch.

@@ -8,6 +8,6 @@ crash or hang · unusual use · P42, P44, D76
 
 **Cause.** By reading, crates/store/src/resolver/recent_keys.rs:95 enters each row of a forgotten series under its key's tag, so equal keys form one chain. step.rs:172 walks that whole chain for each of those rows.
 
-**Fix.** It is open. This has been proposed: Enter each pair of tag and source once, and ask for rivals once for each key.
+**Fix.** The index enters each pair of tag and source once, and a key with several suspects is no longer asked for the rivals of each. An entry costs one comparison more.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `recent_keys::tests::a_key_that_a_batch_repeats_has_one_entry`.

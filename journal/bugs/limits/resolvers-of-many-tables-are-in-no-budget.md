@@ -8,6 +8,6 @@ crash or hang · unusual use · P42, P45, P51
 
 **Cause.** By reading, crates/store/src/resolver/mod.rs:149 runs each shard's step on the disk lane, which has no bound on threads. step.rs:62 gives each shard the whole budget of masks for its elections, filters and sorts. A step also lists all suspects of a tile before it looks at that limit (step.rs:95), and a copy is one tile. Backpressure is by shard, too.
 
-**Fix.** It is open. This has been proposed: Let steps take their memory from one budget of the node, and wait for it. Show a tile in slices.
+**Fix.** Every chore waits for a grant from the node's pool, long steps in one line and all else in another ([the design](../../limits-of-the-resolver.md)). A tile is shown some rows at a time. The least share of each allowance shrinks with the number of shards, and the lists of recent changes have an allowance too. A node now takes 113 MiB. Only two long steps run at once, so many tables that are corrected together take turns.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `keyed::limits::a_step_takes_its_memory_from_the_pool_of_the_node`.

@@ -8,6 +8,6 @@ broken promise · plain use · P44, D76
 
 **Cause.** By reading, crates/store/src/masks/mod.rs:147 caches one mask for each deletion and tile, in 1/200 of the memory. Beyond that, every scan tries the deletions on all rows again, one by one.
 
-**Fix.** It is open. This has been proposed: Cache one mask for each tile, with the snapshot that it covers, as for losers. Erase early once masks are evicted.
+**Fix.** A tile has one mask for all but its three newest deletions, in a cache of its own that takes 1/128 of the memory ([the design](../../limits-of-the-resolver.md)). A look back to before those three has a mask for each deletion, as all reads had. Erasure is no sooner than it was.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `keyed::limits::each_of_many_deletions_is_tried_on_a_tile_once`.

@@ -8,6 +8,6 @@ crash or hang · plain use · P51, P45
 
 **Cause.** From reading, each replacement ends one mark of every old row, and begins another (crates/store/src/resolver/election.rs:190). resolver/sweep.rs:99 drops only the marks of rows that are gone, so ended ones stay for good. They are read and copied whole, as in `marks-of-a-large-batch-are-read-whole`.
 
-**Fix.** It is open. This has been proposed: Join marks that touch, and have the sweep drop those that ended before any readable snapshot. Cut a batch's marks into pages by key.
+**Fix.** A replacement keeps the old row's mark, and only names the new rival in it. The sweep drops the marks that ended before the erased snapshot, and pages are cut by key ([the design](../../limits-of-the-resolver.md)). After 24 replacements the node has taken 72 MiB. It costs nothing, and caches no longer hear of rows that began and ceased to count at one snapshot.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `keyed::limits::corrections_that_come_and_go_leave_no_marks_behind`.
