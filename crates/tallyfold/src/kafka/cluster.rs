@@ -1,9 +1,12 @@
 //! The Tallyfold cluster, as a consumer uses it. Every request is safe to repeat, and is repeated
 //! until the cluster gives a verdict.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use tallyfold_client::{Client, Failure, Format, Gateways, Identity, QueryRequest, Table};
 use tallyfold_model::{Code, Reason};
@@ -57,8 +60,7 @@ impl Cluster {
     }
 
     pub async fn offset(&self, table: &str, producer: &str) -> Result<u64> {
-        let list = |client: Client| async move { client.offsets(table, Some(producer)).await };
-        Ok(self.request(list).await?.first().map_or(0, |listed| listed.offset))
+        Ok(self.request(|to| async move { offset_at(&to, table, producer).await }).await?)
     }
 
     /// All of a table's batches, also those that have been removed.
@@ -104,17 +106,46 @@ impl Cluster {
         verdict(self.request(append).await)
     }
 
-    /// Raises an offset to a value, unless it is there or beyond.
-    pub async fn raise(&self, table: &str, producer: &str, to: u64) -> Result<()> {
-        self.raise_from(table, producer, self.offset(table, producer).await?..to).await
+    /// Raises a note about a producer's records to a value, unless it is there or beyond. It fails if the table
+    /// lacks some of those below `saved`, since the note is then about another table.
+    pub async fn raise(
+        &self,
+        table: &str,
+        note: &str,
+        to: u64,
+        (producer, saved): (&str, u64),
+    ) -> Result<()> {
+        let found = self.raise_if(table, note, to, (producer, &(saved..=u64::MAX))).await?;
+        found.map_err(|offset| gone_back(saved, offset))
     }
 
-    /// The same for an offset that is most likely at the start of this range.
-    pub async fn raise_from(&self, table: &str, producer: &str, mut by: Range<u64>) -> Result<()> {
-        while !by.is_empty() && self.advance(table, producer, &by).await? == Appended::Overtaken {
-            by.start = self.offset(table, producer).await?;
-        }
-        Ok(())
+    /// The same, provided that a producer's offset is as expected. Otherwise it gives that offset.
+    ///
+    /// During an outage the table's name may pass to a restored table. So each try looks anew, and the move is
+    /// never repeated by itself.
+    pub async fn raise_if(
+        &self,
+        table: &str,
+        note: &str,
+        to: u64,
+        (producer, expected): (&str, &RangeInclusive<u64>),
+    ) -> Result<Result<(), u64>> {
+        let attempt = |client: Client| async move {
+            loop {
+                let from = offset_at(&client, table, note).await?;
+                let offset = offset_at(&client, table, producer).await?;
+                if !expected.contains(&offset) {
+                    return Ok(Err(offset));
+                } else if to <= from {
+                    return Ok(Ok(()));
+                }
+                match client.advance(table, note, from..to).await {
+                    Err(failure) if is_refusal(&failure, Code::Conflict) => {}
+                    outcome => return outcome.map(Ok),
+                }
+            }
+        };
+        Ok(self.request(attempt).await?)
     }
 
     /// Passes over a range of offsets that has no rows to save.
@@ -139,6 +170,17 @@ impl Cluster {
     }
 }
 
+async fn offset_at(client: &Client, table: &str, producer: &str) -> Result<u64, Failure> {
+    Ok(client.offsets(table, Some(producer)).await?.first().map_or(0, |listed| listed.offset))
+}
+
+pub fn gone_back(from: u64, to: u64) -> anyhow::Error {
+    anyhow!(
+        "the table's offset has gone back from {from} to {to}, so it is another table. \
+         Start the consumer again to fill in the rest"
+    )
+}
+
 /// Rows are refused once the table has another column or default, since their records then mean others.
 fn condition(table: &KnownTable) -> String {
     table.condition(table.spec.columns.len(), true)
@@ -150,5 +192,64 @@ fn verdict(expired_rows: Result<u64, Failure>) -> Result<Appended, Failure> {
         Err(failure) if is_refusal_for(&failure, Reason::MayRepeatExpired) => Err(failure),
         Err(failure) if is_refusal(&failure, Code::Conflict) => Ok(Appended::Overtaken),
         Err(failure) => Err(failure),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use axum::{
+        Json, Router,
+        extract::Query,
+        http::StatusCode,
+        routing::{get, post},
+    };
+    use parking_lot::Mutex;
+    use serde_json::{Value, json};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Raises a note from 5 to 9, while the table is lost with an offset of 20, and comes back with another.
+    /// Gives the outcome, and the moves that the second table was asked for.
+    async fn raise_across_a_restore(restored: u64) -> (Result<()>, Vec<Value>) {
+        let moves = Arc::new(Mutex::new(Vec::new()));
+        let (seen, noted) = (moves.clone(), moves.clone());
+        let list = move |Query(asked): Query<BTreeMap<String, String>>| async move {
+            let records = if seen.lock().is_empty() { 20 } else { restored };
+            let offset = if asked["producer"] == "p" { records } else { 5 };
+            Json(json!({"offsets": [{"producer": asked["producer"], "offset": offset}]}))
+        };
+        let advance = move |body: Bytes| async move {
+            let mut all = noted.lock();
+            all.push(serde_json::from_slice::<Value>(&body).unwrap());
+            let error = json!({"code": "unavailable", "message": "lost", "retryable": true});
+            match all.len() {
+                1 => (StatusCode::SERVICE_UNAVAILABLE, Json(json!({"error": error}))),
+                _ => (StatusCode::OK, Json(json!({}))),
+            }
+        };
+        let gateway = Router::new()
+            .route("/v1/tables/t/offsets", get(list))
+            .route("/v1/tables/t/offsets/note", post(advance));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&listener.local_addr().unwrap().to_string());
+        let service = hyper_util::service::TowerToHyperService::new(gateway);
+        let _server = crate::http::Server::start(listener, None, service, 1 << 30);
+        let cluster = Cluster { gateways: Gateways::new([client]) };
+        let outcome = cluster.raise("t", "note", 9, ("p", 20)).await;
+        (outcome, moves.lock().split_off(1))
+    }
+
+    #[tokio::test]
+    async fn a_note_that_outlasts_an_outage_is_kept_from_a_table_that_lacks_its_records() {
+        let (outcome, moves) = raise_across_a_restore(10).await;
+        assert!(outcome.unwrap_err().to_string().contains("gone back from 20 to 10"));
+        assert_eq!(moves, Vec::<Value>::new());
+
+        let (outcome, moves) = raise_across_a_restore(20).await;
+        outcome.unwrap();
+        assert_eq!(moves, [json!({"from": 5, "to": 9})]);
     }
 }

@@ -16,13 +16,8 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::{
-    Partition,
-    cluster::{Appended, Cluster},
-    mapping::lacks_its_time,
-    progress::Progress,
-    reader::Chunk,
-    scan::Scan,
-    topic::Topic,
+    Partition, cluster::Cluster, mapping::lacks_its_time, progress::Progress, reader::Chunk,
+    scan::Scan, topic::Topic,
 };
 
 const NOTE_EVERY: Duration = Duration::from_secs(60);
@@ -94,15 +89,17 @@ impl Compaction {
             let producer = self.producer(*partition);
             let from = read.start.max(offset(&topic.producer(*partition)));
             let unsaved = records.len() - records.partition_point(|it| (it.offset as u64) < from);
-            if offset(&topic.fingerprint_producer(*partition)) == 0 {
+            let last = topic.fingerprint_producer(*partition);
+            if offset(&last) == 0
+                && cluster.raise_if(table, &producer, now_ms(), (&last, &(0..=0))).await?.is_ok()
+            {
                 // No row is saved yet, so no deletion can have been missed.
-                cluster.raise(table, &producer, now_ms()).await?;
             } else if let Some((setting, kept_ms)) = kept_ms
                 && from + unsaved as u64 + self.first_missing(*partition, from..read.end) < read.end
             {
                 if offset(&producer) == 0 {
                     let time = self.time_before(*partition, from).await?;
-                    cluster.raise(table, &producer, time).await?;
+                    self.raise(*partition, time, from).await?;
                 }
                 let way_in = match self.needs_every_record {
                     true => "Set that above the length of an outage, and read",
@@ -159,25 +156,10 @@ impl Compaction {
 
     /// Notes that all is saved which the topic held at a time.
     pub async fn note_end(&self, time_ms: u64) -> Result<()> {
-        for (partition, end) in self.progress.all_saved() {
-            self.note_time(partition, (time_ms, end)).await?;
+        for (partition, saved) in self.progress.all_saved() {
+            self.raise(partition, time_ms, saved).await?;
         }
         Ok(())
-    }
-
-    /// Notes the time at which a partition had some end, if the table itself has come so far. It may have been
-    /// restored from an older backup at any moment, and then has another time than the one that this moves on from.
-    async fn note_time(&self, partition: Partition, (time, end): (u64, u64)) -> Result<()> {
-        let (Self { cluster, topic, table, .. }, producer) = (self, self.producer(partition));
-        loop {
-            let noted = cluster.offset(table, &producer).await?;
-            if time <= noted
-                || cluster.offset(table, &topic.producer(partition)).await? < end
-                || cluster.advance(table, &producer, &(noted..time)).await? != Appended::Overtaken
-            {
-                return Ok(());
-            }
-        }
     }
 
     /// Takes the present end of each partition that awaits none, and notes the time of each end that has been saved.
@@ -187,14 +169,22 @@ impl Compaction {
             self.topic.stable_ends(&Vec::from_iter(saved.keys().copied())).await?
         {
             let awaited = *ends.entry(partition).or_insert((now, end));
-            if let Some(reached) =
+            if let Some((time, _)) =
                 [(now, end), awaited].into_iter().find(|it| it.1 <= saved[&partition])
             {
-                self.note_time(partition, reached).await?;
+                self.raise(partition, time, saved[&partition]).await?;
                 ends.insert(partition, (now, end));
             }
         }
         Ok(())
+    }
+
+    /// Notes a time, given that all which was written before it lies below the offset `saved`.
+    async fn raise(&self, partition: Partition, time_ms: u64, saved: u64) -> Result<()> {
+        let saved = (&*self.topic.producer(partition), saved);
+        let raised =
+            self.cluster.raise(&self.table, &self.producer(partition), time_ms, saved).await;
+        raised.with_context(|| self.topic.place(partition))
     }
 
     /// How long the topic keeps a deletion, and the setting that says so, if that matters.

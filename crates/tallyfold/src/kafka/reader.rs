@@ -340,6 +340,9 @@ impl Reader {
     async fn note_first_partitions(&self, present: u64) -> Result<u64> {
         let Self { cluster, table, topic, .. } = self;
         let known = cluster.offsets(table).await?;
+        if let Some(&count) = known.get(&topic.partitions_producer()) {
+            return Ok(count);
+        }
         // A table that has offsets but no such number has read the partitions up to the last of those.
         let read = (0..present).rfind(|&it| known.contains_key(&topic.producer(it as Partition)));
         let count = read.map_or(present, |last| last + 1);
@@ -362,7 +365,7 @@ impl Reader {
             self.progress.note_saved(partition, saved);
             let next = self.chunks.get(&partition).map_or(saved, |it| it.offsets.end.max(saved));
             let start = starts[&partition];
-            let place = format!("topic {:?}, partition {partition}", self.topic.name);
+            let place = self.topic.place(partition);
             self.topic.check_reaches(partition, next, ends[&partition])?;
             if next < start {
                 let loss =

@@ -83,6 +83,11 @@ impl Topic {
         format!("{}{partition}", self.producer_prefix())
     }
 
+    /// What an error about a partition begins with.
+    pub fn place(&self, partition: Partition) -> String {
+        format!("topic {:?}, partition {partition}", self.name)
+    }
+
     /// The producer whose offset is one more than the leader epoch of a partition's newest saved record.
     /// A record of a later epoch below the partition's offset has taken the place of one that Kafka lost.
     pub fn epoch_producer(&self, partition: Partition) -> String {

@@ -63,7 +63,7 @@ pub async fn check(
         let epoch = topic.epoch_before(partition, offset).await?;
         let start = starts[&partition];
         let mut sound_until = start.max(topic.end_of_epoch(partition, 0).await?);
-        let place = || format!("topic {:?}, partition {partition}", topic.name);
+        let place = || topic.place(partition);
         if sound_until < offset {
             let compared = compare_last_batch(topic, decoder, partition, start..offset, &all);
             sound_until = sound_until.max(compared.await.with_context(place)?.unwrap_or(0));
@@ -75,7 +75,9 @@ pub async fn check(
             doubts.push(format!("{}: offsets {sound_until} to {}", place(), offset - 1));
             continue;
         }
-        cluster.raise(table, &topic.epoch_producer(partition), epoch + 1).await?;
+        let saved = (&*topic.producer(partition), offset);
+        let raised = cluster.raise(table, &topic.epoch_producer(partition), epoch + 1, saved).await;
+        raised.with_context(place)?;
     }
     ensure!(
         doubts.is_empty(),

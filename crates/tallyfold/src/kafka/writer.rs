@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 use krafka::ConsumerRecord;
@@ -13,7 +13,7 @@ use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     Partition,
-    cluster::{Appended, Cluster},
+    cluster::{Appended, Cluster, gone_back},
     compaction::Compaction,
     dead_letters::{self, Form},
     decoder::{Decoded, Decoder, Reject},
@@ -95,14 +95,10 @@ impl Writer {
             for (partition, saved) in known {
                 let offset = offsets.get(&self.topic.producer(partition)).copied().unwrap_or(0);
                 if offset < saved {
-                    return gone_back(saved, offset).context(self.place(partition));
+                    return gone_back(saved, offset).context(self.topic.place(partition));
                 }
             }
         }
-    }
-
-    fn place(&self, partition: Partition) -> String {
-        format!("topic {:?}, partition {partition}", self.topic.name)
     }
 
     async fn save_chunk(&self, chunk: Chunk) -> Result<()> {
@@ -117,7 +113,7 @@ impl Writer {
             let end = all.len().min(first + most);
             let to = all.get(end).map_or(offsets.end, |record| record.offset as u64);
             let cut = Cut { partition, offsets: from..to, all: all.clone(), positions: first..end };
-            match self.save_cut(&cut).await.with_context(|| self.place(partition))? {
+            match self.save_cut(&cut).await.with_context(|| self.topic.place(partition))? {
                 Next::GoOnFrom(offset) => {
                     from = offset;
                     // One large record should not leave all after it in batches of their own.
@@ -136,9 +132,7 @@ impl Writer {
         let noted = self.epochs.lock().get(&partition).copied();
         if let Some(epoch) = epoch.filter(|_| noted < epoch) {
             self.check_is_not_refilled(partition, epoch).await?;
-            self.cluster
-                .raise(&self.table, &self.topic.epoch_producer(partition), epoch + 1)
-                .await?;
+            self.raise(partition, &self.topic.epoch_producer(partition), epoch + 1).await?;
             self.epochs.lock().insert(partition, epoch);
         }
         Ok(())
@@ -147,10 +141,24 @@ impl Writer {
     /// Comes before the records are saved, so that it vouches for all that ever are.
     async fn note_fingerprint(&self, partition: Partition, last: Fingerprint) -> Result<()> {
         let noted = self.fingerprints.lock().get(&partition).copied().unwrap_or_default();
-        let producer = self.topic.fingerprint_producer(partition);
-        self.cluster.raise_from(&self.table, &producer, noted.0..last.0).await?;
+        if last <= noted {
+            return Ok(());
+        }
+        // A table that has the previous fingerprint has been fed that far, so the usual move needs no look.
+        let (producer, by) = (self.topic.fingerprint_producer(partition), noted.0..last.0);
+        if by.start == 0
+            || self.cluster.advance(&self.table, &producer, &by).await? == Appended::Overtaken
+        {
+            self.raise(partition, &producer, last.0).await?;
+        }
         self.fingerprints.lock().insert(partition, last);
         Ok(())
+    }
+
+    async fn raise(&self, partition: Partition, note: &str, to: u64) -> Result<()> {
+        let saved = (&*self.topic.producer(partition), self.progress.saved(partition));
+        let raised = self.cluster.raise(&self.table, note, to, saved).await;
+        raised.with_context(|| self.topic.place(partition))
     }
 
     /// Fails if a leader after the noted one has written a record below the table's offset. The library
@@ -320,13 +328,6 @@ impl Writer {
         }
         Ok(has_changed)
     }
-}
-
-fn gone_back(from: u64, to: u64) -> anyhow::Error {
-    anyhow!(
-        "the table's offset has gone back from {from} to {to}, so it is another table. \
-         Start the consumer again to fill in the rest"
-    )
 }
 
 impl Cut {
