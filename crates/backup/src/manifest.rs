@@ -272,7 +272,9 @@ impl Manifest {
         let since = |table: &TableManifest| {
             let has_keyed_floor = table.former_floor.is_some() && table.spec.primary_key.is_some();
             let has_all_versions = table.parts.iter().any(|part| part.file.has_all_versions);
-            if has_keyed_floor || has_all_versions { Version::V12 } else { table.spec.since() }
+            let least =
+                if has_keyed_floor || has_all_versions { Version::V12 } else { Version::V11 };
+            table.spec.since().max(least)
         };
         self.tables.iter().map(since).fold(Version::V11, Version::max)
     }
@@ -358,6 +360,30 @@ mod tests {
     use tallyfold_model::ColumnType;
 
     use super::*;
+
+    #[test]
+    fn only_a_backup_that_needs_version_13_has_a_format_that_earlier_commands_refuse() {
+        for (is_real, has_floor, format) in [(false, true, 6), (true, false, 7), (true, true, 7)] {
+            let column =
+                Column { name: "r".into(), column_type: ColumnType::Double, nullable: true };
+            let mut spec = json!(TableSpec::plain("t", vec![column]));
+            spec["primary_key"] = json!({"columns": [0], "version_column": null});
+            let mut manifest: Manifest = serde_json::from_value(json!({
+                "cluster": 1, "snapshot": 1, "materialized_views": [], "plain_views": [],
+                "tables": [{"id": 1, "spec": spec, "former_columns": [], "floor": 0, "offsets": {}, "parts": []}],
+            }))
+            .unwrap();
+            let table = &mut manifest.tables[0];
+            table.former_floor = has_floor.then_some(RetentionWatermark(0));
+            Arc::make_mut(&mut table.spec.declared).columns.entry(0).or_default().is_real = is_real;
+            let bytes = manifest.encode();
+            assert_eq!(
+                serde_json::from_slice::<Envelope<Manifest>>(&bytes).unwrap().format,
+                format
+            );
+            assert_eq!(Manifest::decode(&bytes).unwrap().checksum(), manifest.checksum());
+        }
+    }
 
     #[test]
     fn batches_of_the_snapshot_of_a_change_get_its_columns_and_keep_the_earlier_names() {

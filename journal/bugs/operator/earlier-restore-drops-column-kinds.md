@@ -1,11 +1,11 @@
 # operator/earlier-restore-drops-column-kinds
 
-**Found by** an independent check of the operator's tools.
+**Found by** an independent check of the upgrade.
 
-**Showed.** The `restore` of 0.6 took a backup with a `REAL` column or a stored wall-clock time, exited with 0, and dropped what marks those columns. Comparisons and conversions then gave other answers.
+**Showed.** The `restore` of release 0.6 took a backup with a `REAL` column or stored wall-clock times, ended with 0, and dropped those kinds. `r = 0.1::real` then counted no row, and local times were two hours off.
 
-**Cause.** The manifest kept format 6, whose readers pass over unknown fields.
+**Cause.** The manifest had format 6 whatever version it needed, and release 0.6 passes over unknown fields. `Manifest::since` also said version 12 of any keyed table with a floor or with all versions, whatever its columns needed.
 
-**Fix.** A backup that needs version 13 has format 7, which 0.6 refuses. Any other keeps format 6.
+**Fix.** A manifest that needs version 13 has format 7, which release 0.6 refuses by name. All others keep format 6, so that a backup from before `finalize` still restores into that release. Its `backup` fails at an earlier manifest of format 7, and does not delete its files (from reading). It costs nothing.
 
-**Test.** `upgrades/earlier-restore-drops-column-kinds`, and `a_backup_that_the_release_before_would_misread_has_a_format_that_it_refuses`.
+**Test.** `upgrades/earlier-restore-drops-column-kinds`, `a_backup_that_the_release_before_would_misread_has_a_format_that_it_refuses` and `only_a_backup_that_needs_version_13_has_a_format_that_earlier_commands_refuse`.
