@@ -21,6 +21,8 @@ use crate::{
 
 /// A loss is one command, and a part of the catalog, so about so many are given up at a time.
 const MOST_SINGLES: usize = 50_000;
+/// The start of each holder begins a new epoch of its partition, and so voids one search.
+const MOST_SEARCHES: usize = 8;
 
 /// What has come of listing a stretch of a shard.
 pub(super) enum Listing {
@@ -44,6 +46,21 @@ impl Node {
         shard: Shard,
         take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
     ) -> Result<Lost> {
+        for _ in 0..MOST_SEARCHES {
+            if let Some(lost) = self.search_unheld(table, shard, &take_inventory).await? {
+                return Ok(lost);
+            }
+        }
+        Err(Error::unavailable(format!("partition {} is on the move", shard.partition)))
+    }
+
+    /// The same, or nothing if the partition has changed meanwhile.
+    async fn search_unheld<Taking: Future<Output = Result<Inventory>>>(
+        &self,
+        table: &Table,
+        shard: Shard,
+        take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
+    ) -> Result<Option<Lost>> {
         let mut lost = Lost::default();
         lost.loss.partition = shard.partition;
         let first = self.view()?;
@@ -135,7 +152,7 @@ impl Node {
             }
         }
         if lost.loss.ttl_buckets.is_empty() {
-            return Ok(lost);
+            return Ok(Some(lost));
         }
         self.add_tombstones(table, &mut lost)?;
         // By the second they would be too many for the catalog.
@@ -150,10 +167,7 @@ impl Node {
             view.head.state.membership.layout.partitions.get(&shard.partition).cloned()
         };
         if partition(&first) != partition(&*self.view()?) {
-            return Err(Error::unavailable(format!(
-                "partition {} is on the move",
-                shard.partition
-            )));
+            return Ok(None);
         }
         if let Some(status) = first.head.state.shards.of(shard) {
             let LostBatches { spans, singles, zone_map, .. } = &mut lost.loss;
@@ -163,7 +177,7 @@ impl Node {
                 zone_map.keys.include(&status.key_spans.during(span));
             }
         }
-        Ok(lost)
+        Ok(Some(lost))
     }
 
     /// Notes which of the lost batches had been retracted.

@@ -485,6 +485,25 @@ async fn a_seal_that_overtakes_the_search_for_lost_batches_does_not_fail_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_holder_that_starts_during_the_search_for_lost_batches_is_asked_again() {
+    let mut story = Story::new(None).await;
+    story.save(0..3, |_| 0).await;
+    let (ledger, partition) = (story.cluster.ledger(0), story.shard.partition);
+    let epoch = ledger.layout().partitions[&partition].epoch;
+    let has_started = std::cell::Cell::new(false);
+    let holds_one_after_a_start = async |_, _, _| {
+        let attempts = has_started.get().then_some(story.saved[0].attempt).into_iter().collect();
+        if ledger.replace_replica(partition, epoch, None, None).await.is_ok() {
+            has_started.set(true);
+        }
+        Ok(Inventory { attempts, ..Inventory::default() })
+    };
+    let table = ledger.catalog().tables[&story.shard.table].clone();
+    let lost = ledger.find_lost(&table, partition, holds_one_after_a_start).await.unwrap();
+    assert_eq!(lost.entries.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_that_pass_from_a_former_holder_during_the_search_are_not_lost() {
     let mut story = Story::new(None).await;
     story.save(0..3, |_| 0).await;
