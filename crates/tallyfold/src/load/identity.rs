@@ -6,8 +6,9 @@
 //!
 //! A removed batch keeps its identity, but an expired one leaves no trace. Its rows would come back in
 //! one batch with newer ones. So wherever a batch that can expire ends at no regular place, a batch
-//! without rows, which never expires, marks the *cut*. Another such batch marks a line that is saved
-//! without its line break, since no other row may ever be replaced.
+//! without rows, which never expires, marks the *cut*. Any batch can be given up, so the end of a file is
+//! marked in every table. Another such batch marks a line that is saved without its line break, since no
+//! other row may ever be replaced.
 //!
 //! Two runs that see a file under different names, or its first row at different lengths, give it two
 //! identities, whose batches never collide. So a new file is first *claimed* by a batch without rows, and
@@ -300,6 +301,10 @@ impl Saved {
 
     pub fn knows(&self, source: &Source) -> bool {
         self.files.contains_key(source)
+    }
+
+    pub fn has_claim(&self, source: &Source) -> bool {
+        self.claims.contains_key(source)
     }
 
     /// The files that had been claimed before this one, in that order.

@@ -23,7 +23,6 @@ use super::{
     key_order::distinct_keys,
     piece::Piece,
     ready::Ready,
-    requests::Mark,
     stub::may_be_cut_from,
 };
 
@@ -174,16 +173,15 @@ impl Loader {
         let Some(first) = pieces.next() else { return Ok(()) };
         let (first, has_regular_end) = first?;
         Ready::all_of(&first, has_regular_end, None, &[], &self.table)?;
-        if self.mark(&source.claim()).await? == Mark::StaysTaken {
-            // It was compared with the others when that claim was made.
-            return Ok(());
-        }
+        self.mark(&source.claim()).await?;
+        let is_lost = self.given_up.as_ref().is_some_and(|it| it.has(&source.claim()));
 
         let may_be_stub = first_row.is_open && !self.may_share_names;
         let mut looks = BTreeMap::new();
         loop {
             let now = self.list().await?;
-            if now.knows(source) {
+            // If a given-up claim stays taken, the file was compared with the others when that was made.
+            if now.knows(source) || is_lost && !now.has_claim(source) {
                 return Ok(());
             }
             if !self.may_share_names {

@@ -9,14 +9,6 @@ use tokio::task::spawn_blocking;
 use super::{Loader, cutter::widest_alike, identity::Saved};
 use crate::connect::is_refusal;
 
-/// What has become of a batch without rows.
-#[derive(PartialEq)]
-pub enum Mark {
-    Saved,
-    /// It was given up, and a removal has kept its identity taken. That marks the place just as well.
-    StaysTaken,
-}
-
 impl Loader {
     pub(super) async fn list(&self) -> Result<Saved> {
         let Self { table, gateways, .. } = self;
@@ -27,15 +19,14 @@ impl Loader {
         Saved::of(gateways.request(attempt).await.outcome?)
     }
 
-    /// Saves a batch without rows.
-    pub(super) async fn mark(&self, batch: &BatchId) -> Result<Mark> {
+    /// Saves a batch without rows. One that was given up, and whose identity a removal has kept taken, marks the
+    /// place just as well, but the table does not list it.
+    pub(super) async fn mark(&self, batch: &BatchId) -> Result<()> {
         let no_rows = RecordBatch::new_empty(self.table.spec.arrow_schema());
         let is_lost = self.given_up.as_ref().is_some_and(|it| it.has(batch));
         match self.put(batch, None, &no_rows, false).await?.outcome {
-            Err(failure) if is_lost && is_refusal(&failure, Code::Conflict) => Ok(Mark::StaysTaken),
-            // A truncation has the ledger answer so for a batch that it does not list.
-            Ok(saved) if is_lost && saved.receipt.duplicate => Ok(Mark::StaysTaken),
-            outcome => Ok(outcome.map(|_| Mark::Saved)?),
+            Err(failure) if is_lost && is_refusal(&failure, Code::Conflict) => Ok(()),
+            outcome => Ok(outcome.map(drop)?),
         }
     }
 

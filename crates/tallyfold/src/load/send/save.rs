@@ -87,7 +87,11 @@ impl Load<'_> {
                 tried = self.loader.put(&batch, None, &sent, has_defaults).await?;
             }
         }
-        let is_removed = known.is_some_and(|span| span.is_removed);
+        // A given-up batch is taken again, unless it had been removed.
+        let stays_taken = tried.retries == 0
+            && tried.outcome.as_ref().is_ok_and(|it| it.receipt.duplicate)
+            && self.is_given_up(ready);
+        let is_removed = stays_taken || known.is_some_and(|span| span.is_removed);
         let count = rows.end - rows.start;
         match tried.outcome {
             Ok(tallyfold_client::Saved { receipt, expired_rows, .. }) => {
@@ -105,7 +109,6 @@ impl Load<'_> {
                 self.expired_rows.update(|rows| rows + expired_rows);
                 let tally = match duplicate {
                     true if is_removed => &self.removed_rows,
-                    true if tried.retries == 0 && self.is_given_up(ready) => &self.removed_rows,
                     // After a retry, a duplicate may be this run's own first attempt.
                     true if tried.retries == 0 || known.is_some() && replaced.is_none() => {
                         &self.old_rows
@@ -128,6 +131,7 @@ impl Load<'_> {
                     let are_new = std::ptr::eq(tally, &self.new_rows);
                     keys.note(Counting { values: values.clone(), are_new, expired_rows });
                 }
+                self.mark_last_end(ready).await?;
             }
             // Its rows lie within the retention. They are too old only if they came before that grew.
             Err(failure)
@@ -222,6 +226,19 @@ impl Load<'_> {
     fn identity_of(&self, batch: &Batch) -> BatchId {
         let grown = self.loader.given_up.as_ref().and_then(|it| it.grown_line(&self.source, batch));
         grown.unwrap_or_else(|| self.source.batch(batch.rows.start))
+    }
+
+    /// Marks the end of a saved batch that cannot expire, unless the next one shows it, for the event of a give-up.
+    /// It comes after the batch, so that it is an end which the table has really taken.
+    async fn mark_last_end(&self, ready: &Ready) -> Result<()> {
+        let Batch { rows, place, .. } = &ready.batch;
+        let is_shown =
+            self.known.cuts.contains(&rows.end) || self.known.spans.contains_key(&rows.end);
+        if self.loader.table.has_times() || ready.has_regular_end || is_shown {
+            return Ok(());
+        }
+        let marked = self.loader.mark(&self.source.cut(rows.end)).await;
+        marked.with_context(|| format!("the end of {place} may not be marked"))
     }
 
     /// Saves the marks that a batch needs: of a line without its end, and of its cut if it may expire.

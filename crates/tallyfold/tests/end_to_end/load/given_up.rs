@@ -112,3 +112,26 @@ async fn half_a_line_is_replaced_though_its_mark_was_given_up() {
     load(&cluster, "a.csv", b"n\n1\n200\n300\n", &[]).unwrap();
     assert_eq!(cluster.rows("SELECT n FROM t ORDER BY 1").await, json!([[1], [200], [300]]));
 }
+
+#[tokio::test]
+async fn a_truncated_file_that_was_given_up_still_gets_its_new_rows() {
+    for options in ["", "WITH (time_column = 'day')"] {
+        let cluster = Cluster::start(1);
+        cluster.ask(&format!("CREATE TABLE t (n INT, day DATE) {options}")).await;
+        let file = b"n,day\n1,2026-01-01\n2,2026-01-02\n3,2026-01-03\n";
+        load(&cluster, "a.csv", &file[..32], &[]).unwrap();
+        cluster.ask("TRUNCATE t").await;
+        cluster.ask("INSERT INTO t VALUES (0, '2026-01-01')").await;
+        while_stopped(&cluster, |shards| fs::remove_dir_all(shards).unwrap());
+        give_up(&cluster);
+
+        for new_row in ["1 row added", "1 was there already"] {
+            let said = load(&cluster, "a.csv", file, &[]).unwrap();
+            assert!(
+                said.contains(new_row) && said.contains("2 were loaded before and removed"),
+                "{said}"
+            );
+            assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[3]]));
+        }
+    }
+}
