@@ -2,7 +2,7 @@
 //! they were stored, since SQL refuses some of what the cluster itself has made. They get their defaults
 //! and constraints last, since stored rows may be older than those.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{AlterTable, Ledger, Step, Transaction};
@@ -34,6 +34,17 @@ pub enum RestoredDeclaration {
     CheckedRules(String, Arc<Declared>),
     /// A comment or an index, and the [name](Catalog::noted_id) of what it is on.
     Note(String, Note),
+    /// A materialized view with its text as it was stored, which is not checked.
+    MaterializedView {
+        /// Its name.
+        name: String,
+        /// The table that it summarises.
+        table: String,
+        /// Its query.
+        select: String,
+    },
+    /// A table's retention. The texts of its views stay as they are, and are not checked.
+    Retention(String, Duration),
 }
 
 /// The catalog without what belongs to sessions.
@@ -75,7 +86,7 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
             if had + 1 != changes || !shapes(&columns).starts_with(&shapes(&table.spec.columns)) {
                 return Err(refused(format!("the table {name:?} has other columns")));
             }
-            alteration(table, TableSpec { columns, ..table.spec.clone() })
+            alteration(&catalog, table, TableSpec { columns, ..table.spec.clone() })
         }
         RestoredDeclaration::NoRetractions(name) => {
             let id = catalog.table(&name)?.id;
@@ -88,7 +99,24 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
         RestoredDeclaration::Rules(name, declared)
         | RestoredDeclaration::CheckedRules(name, declared) => {
             let table = catalog.table(&name)?;
-            alteration(table, TableSpec { declared, ..table.spec.clone() })
+            alteration(&catalog, table, TableSpec { declared, ..table.spec.clone() })
+        }
+        RestoredDeclaration::MaterializedView { name, table, select } => {
+            let table = catalog.table(&table)?;
+            let (table, alterations) = (table.id, table.history.alterations.len());
+            let is_there = catalog.view(&name).is_some_and(|it| it.select == select);
+            (!is_there).then_some(Step::CreateView { name, table, alterations, select })
+        }
+        RestoredDeclaration::Retention(name, retention) => {
+            let table = catalog.table(&name)?;
+            if table.spec.time_column.is_none() {
+                return Err(refused(format!("the table {name:?} has no time column")));
+            }
+            alteration(
+                &catalog,
+                table,
+                TableSpec { retention: Some(retention), ..table.spec.clone() },
+            )
         }
         RestoredDeclaration::Note(name, note) => {
             let id = catalog
@@ -112,9 +140,14 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
     }
 }
 
-fn alteration(table: &Table, spec: TableSpec) -> Option<Step> {
+/// It must be one that no view has to follow.
+fn alteration(catalog: &Catalog, table: &Table, spec: TableSpec) -> Option<Step> {
     let (id, alterations) = (table.id, table.history.alterations.len());
-    let alter = AlterTable { id, alterations, spec, views: Vec::new(), only_renames: false };
+    let views =
+        catalog.views_of(id).map(|it| (it.name.clone(), it.select.clone(), it.select.clone()));
+    // The ledger leaves the plain views alone in a change that passes for a rename.
+    let only_renames = spec.retention != table.spec.retention;
+    let alter = AlterTable { id, alterations, spec, views: views.collect(), only_renames };
     (alter.spec != table.spec).then_some(Step::AlterTable(alter))
 }
 

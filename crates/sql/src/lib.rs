@@ -126,7 +126,7 @@ pub use lookup::{
 };
 pub use names::table_of;
 pub use parts::{ExpressionParts, affine_columns};
-pub use plain_view::present_text;
+pub use plain_view::{present_text, sources_of};
 pub use planner::Planner;
 pub use program::Program;
 pub use pushdown::GroupPushdown;
@@ -152,7 +152,7 @@ pub use text::{
     operand_parameters, parameter_count, query_keyword, quoted, quoted_name, repeated_parameters,
     statements, token_places, without_constants, words, writing_verb,
 };
-pub use types::{PostgresType, postgres_type, type_name};
+pub use types::{PostgresType, is_wall_clock, postgres_type, type_name};
 pub use walk::{WalkMut, walk_expressions_mut};
 pub use weight::Weight;
 pub use write::{

@@ -54,6 +54,15 @@ pub(crate) fn is_plain(create: &ast::CreateView, catalog: &Catalog) -> bool {
     !create.materialized || has_no_options && (!reads_one_table || has_plain_rows())
 }
 
+/// The tables and views that the text of a view names. It need not be one that can be planned.
+pub fn sources_of(select: &str) -> tallyfold_model::Result<BTreeSet<String>> {
+    guarded(select, || {
+        let (mut query, mut sources) = (syntax::parse_query(select)?, BTreeSet::new());
+        visit_sources(&mut query, |_, relation| sources.extend(relation.map(String::from)));
+        Ok(sources)
+    })
+}
+
 /// The query of a view, with the names that its tables and views have now.
 pub fn present_text(view: &PlainView, catalog: &Catalog) -> String {
     let source = |(written, now): (&String, &String)| {

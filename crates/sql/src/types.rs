@@ -34,7 +34,8 @@ pub(crate) fn wall_clock() -> DataType {
     DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into()))
 }
 
-pub(crate) fn is_wall_clock(data_type: &DataType) -> bool {
+/// Whether it is the [type](crate::OutputColumn::sql_type) of a wall-clock time.
+pub fn is_wall_clock(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(TimeUnit::Microsecond, Some(_)))
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tallyfold_backup::{Manifest, RestoredDeclaration, TableManifest, ViewManifest};
 use tallyfold_model::TableId;
 
-use super::{DISTURBED, Restore, begun_in};
+use super::{DISTURBED, Restore, begun_in, is_name_taken, is_refusal};
 use crate::backup::{
     declarations::{self, indexes_in, names_in},
     marker::Marker,
@@ -85,7 +85,11 @@ impl Restore {
         ensure!(ids_in(&renamed, tables, |it| it.spec.name.clone())? == filled, DISTURBED);
         let is_missing = |view: &&ViewManifest| !own.contains(&view.name);
         for view in self.manifest.materialized_views.iter().filter(is_missing) {
-            self.execute(&declarations::materialized_view(view)).await?;
+            let ViewManifest { name, select, .. } = view.clone();
+            let table = tallyfold_sql::sources_of(&select).ok().and_then(|mut it| it.pop_first());
+            let stored =
+                table.map(|table| RestoredDeclaration::MaterializedView { name, table, select });
+            self.execute_or_declare(&declarations::materialized_view(view), stored).await?;
         }
         for view in self.manifest.plain_views.iter().filter(is_missing) {
             let made = self.admin.post("/v1/restore/view", view).await;
@@ -100,8 +104,31 @@ impl Restore {
             // One that has its name since an earlier run may have been given another meanwhile.
             if renamed.tables.iter().any(|it| it.spec.name == *table && it.spec.retention.is_none())
             {
-                self.execute(&declarations::retention(table, *retention)).await?;
+                let stored = RestoredDeclaration::Retention(table.clone(), *retention);
+                self.execute_or_declare(&declarations::retention(table, *retention), Some(stored))
+                    .await?;
             }
+        }
+        Ok(())
+    }
+
+    /// SQL refuses some views that an earlier release has made, and every change to their tables. The cluster then
+    /// gets what was stored, as an upgrade would have left it, and the operator gets the reason.
+    async fn execute_or_declare(
+        &self,
+        sql: &str,
+        stored: Option<RestoredDeclaration>,
+    ) -> Result<()> {
+        let Err(refusal) = self.execute(sql).await else { return Ok(()) };
+        let Some(stored) = stored.filter(|_| is_refusal(&refusal) && !is_name_taken(&refusal))
+        else {
+            return Err(refusal);
+        };
+        match self.declare(stored).await {
+            Ok(()) => eprintln!(
+                "this is restored as it was stored, although SQL refuses it now: {refusal:#}"
+            ),
+            Err(failure) => return Err(if is_refusal(&failure) { refusal } else { failure }),
         }
         Ok(())
     }

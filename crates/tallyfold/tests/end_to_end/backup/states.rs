@@ -115,3 +115,35 @@ async fn a_restored_view_refuses_a_row_that_its_former_retention_would_hide() {
     assert_eq!(crate::harness::refusal(cluster.put(0, 2, &late).await).status, 400);
     cluster.put(0, 2, &row(30)).await.unwrap();
 }
+
+#[tokio::test]
+async fn views_that_only_an_earlier_release_could_make_are_restored_with_all_that_follows_them() {
+    let (old, new, folder) = (Cluster::start(1), Cluster::start(1), TempDir::new().unwrap());
+    old.ask("CREATE SCHEMA s").await;
+    old.ask("CREATE TABLE s.t (ts TIMESTAMP, wh INT) WITH (time_column = 'ts', retention = '100 years')").await;
+    old.ask(
+        "CREATE MATERIALIZED VIEW kept WITH (retention = '200 years') AS SELECT sum(wh) FROM s.t",
+    )
+    .await;
+    old.ask("CREATE VIEW total AS SELECT sum(wh) FROM s.t").await;
+    old.ask("INSERT INTO s.t VALUES ('2026-01-01 23:30Z', 7)").await;
+    let local = "ts AT TIME ZONE 'Europe/Zurich' AT TIME ZONE 'UTC'";
+    for (name, value) in [("local", local), ("untyped", "wh * 1e-40::numeric")] {
+        let select = format!("SELECT {value} AS v, count(*) AS n FROM s.t GROUP BY 1");
+        let stored = json!({"materialized_view": {"name": name, "table": "s.t", "select": select}});
+        old.client(0).post("/v1/restore/declaration", &stored).await.unwrap();
+    }
+    back_up(&old, folder.path());
+
+    let said = restore(&new, folder.path()).unwrap();
+    assert_eq!(said.matches("is restored as it was stored").count(), 3, "{said}");
+    for view in ["local", "total", "kept"] {
+        let sql = format!("SELECT * FROM {view}");
+        assert_eq!(new.rows(&sql).await, old.rows(&sql).await);
+    }
+    let declared = async |cluster: &Cluster| {
+        let tables = cluster.client(0).tables().await.unwrap();
+        Vec::from_iter(tables.into_iter().map(|it| (it.declaration, it.views.len())))
+    };
+    assert_eq!(declared(&new).await, declared(&old).await);
+}
