@@ -11,9 +11,11 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Result, ensure};
+use arrow::datatypes::DataType;
 use datafusion::logical_expr::LogicalPlan;
 use serde_json::Value;
 use tallyfold_client::Answer;
+use tallyfold_sql::{Query, is_wall_clock};
 
 use crate::{
     cell::Cell,
@@ -31,22 +33,49 @@ const ROWS_PER_MISCOUNT: i128 = 1000;
 
 type Row = Vec<Cell>;
 
-/// `picked_by_estimate` says that the true values might keep other rows than the estimates did.
 pub async fn judge(
     answer: &Answer,
     plan: &LogicalPlan,
     rows: &Rows,
-    picked_by_estimate: bool,
+    query: &Query,
 ) -> Result<Verdict> {
+    let picked_by_estimate = query.picked_by_estimate;
     let within = |reach| judge_within(reach, answer, plan, rows, picked_by_estimate);
     let mut verdict = within(Reach::Bound).await?;
     if !verdict.missed_bounds.is_empty() {
         let wide = within(Reach::Chance).await?.missed_bounds;
         verdict.mismatches.extend(wide.iter().map(|miss| format!("{miss}, by more than chance")));
     }
+    for (at, column) in query.columns.iter().enumerate() {
+        if let Some(row) =
+            answer.rows.iter().position(|it| has_wrong_kind(&it[at], &column.sql_type))
+        {
+            let (row, name) = (shown(answer, row), &column.name);
+            let fault =
+                format!("{row} takes a wall-clock time for an instant in {name}, or the reverse");
+            verdict.mismatches.push(fault);
+        }
+    }
     Ok(verdict)
 }
 
+/// Whether a value has an instant without a `Z`, or a wall-clock time with one. Their digits are alike.
+fn has_wrong_kind(value: &Value, sql_type: &DataType) -> bool {
+    match (value, sql_type) {
+        (Value::String(time), DataType::Timestamp(..)) => {
+            time.ends_with('Z') == is_wall_clock(sql_type)
+        }
+        (Value::Array(items), DataType::List(item)) => {
+            items.iter().any(|it| has_wrong_kind(it, item.data_type()))
+        }
+        (_, DataType::Struct(fields)) => {
+            fields.iter().any(|it| has_wrong_kind(&value[it.name()], it.data_type()))
+        }
+        _ => false,
+    }
+}
+
+/// `picked_by_estimate` says that the true values might keep other rows than the estimates did.
 async fn judge_within(
     reach: Reach,
     answer: &Answer,

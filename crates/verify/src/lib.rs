@@ -117,10 +117,13 @@ async fn verify_by(
     planner: &Planner,
 ) -> Result<Verdict> {
     // Planned before it is sent, so that a check can never drop a table.
-    let Statement::Query(query) = planner.plan(&args.sql, catalog, 0)? else {
-        anyhow::bail!("only a SELECT can be verified");
+    let query_of = |sql: &str| match planner.plan(sql, catalog, 0)? {
+        Statement::Query(query) => Ok(query),
+        _ => anyhow::bail!("only a SELECT can be verified"),
     };
+    query_of(&args.sql)?;
     let sql = with_the_clock_stopped(&args.sql)?;
+    let query = query_of(&sql)?;
     let plan = planner.whole_plan(&sql, catalog, 0)?;
     // The clock cannot be stopped within a view, nor within a function such as `age`.
     let reads_clock = plan != planner.whole_plan(&sql, catalog, Utc::now().timestamp_micros())?;
@@ -149,7 +152,7 @@ async fn verify_by(
     })?;
     let judge_at = async |now_micros| {
         let plan = planner.whole_plan(&sql, catalog, now_micros)?;
-        compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await
+        compare::judge(&answer, &plan, &rows, &query).await
     };
     let verdict = judge_at(before_micros).await?;
     if !verdict.holds() && reads_clock {

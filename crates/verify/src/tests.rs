@@ -44,7 +44,7 @@ async fn verdict(sql: &str, rows: Value) -> String {
         "missing": [], "session": "", "stats": {"bytes_moved": 0, "elapsed_ms": 0}});
     let (answer, plan) =
         (serde_json::from_value(answer).unwrap(), planner.whole_plan(sql, &catalog, 0).unwrap());
-    let verdict = match judge(&answer, &plan, &stored.into(), query.picked_by_estimate).await {
+    let verdict = match judge(&answer, &plan, &stored.into(), &query).await {
         Ok(verdict) => verdict.to_string(),
         Err(error) => return format!("{error:#}"),
     };
@@ -57,6 +57,18 @@ async fn accepts_only(sql: &str, right: &[Value], wrong: &[Value]) {
             assert_eq!(verdict(sql, rows.clone()).await, expected, "{sql}: {rows}");
         }
     }
+}
+
+#[tokio::test]
+async fn only_an_instant_ends_in_a_z() {
+    let sql = "SELECT ts, ts AT TIME ZONE 'Europe/Zurich', ARRAY[ts AT TIME ZONE 'UTC'] \
+        FROM (SELECT TIMESTAMPTZ '2026-07-01 10:00Z' AS ts FROM t WHERE n = 1) AS one";
+    let row = |[instant, local, listed]: [&str; 3]| {
+        let at = |hour, ending| format!("2026-07-01T{hour}:00:00{ending}");
+        json!([[at(10, instant), at(12, local), [at(10, listed)]]])
+    };
+    let wrong = [["", "", ""], ["Z", "Z", ""], ["Z", "", "Z"]].map(row);
+    accepts_only(sql, &[row(["Z", "", ""])], &wrong).await;
 }
 
 #[tokio::test]

@@ -7,10 +7,10 @@
 - **Promise:** P57
 - **f9352a16:** knows no kinds in answers.
 
-**How it shows.** `verify` ends with 0 when noon in Zurich comes as `12:00:00Z`, which is exactly users/local-time-is-exported-as-utc. It also accepts an instant without its `Z`.
+**Showed.** `verify` ends with 0 when noon in Zurich comes as `12:00:00Z`, which is exactly users/local-time-is-exported-as-utc. It also accepts an instant without its `Z`.
 
 **Cause.** crates/verify/src/cell.rs:119 trims the `Z` whatever the kind. `canonical` in queries/random/verdict.rs does the same.
 
-**A likely fix.** Demand the `Z` exactly where the column is an instant. If a gateway of 0.6 must pass, go by the type that the answer states.
+**Fix.** `verify` demands the `Z` exactly where its own plan has an instant, also in arrays and records. So it calls the local times of a gateway of release 0.6 wrong, as they are. It costs one pass over the answer. The random queries already keep the `Z` of a column whose type says wall-clock time.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `only_an_instant_ends_in_a_z`.
