@@ -62,10 +62,10 @@ async fn the_last_row_of_a_file_wins_in_a_keyed_table() {
     assert_eq!(found, json!([[BATCH, lines - BATCH]]));
 }
 
-/// All but the claims of new files.
+/// All but the claims of new files and the marks of their ends.
 async fn batches(cluster: &Cluster) -> Vec<Listed> {
     let mut all = cluster.client(0).all_batches("t").await.unwrap();
-    all.retain(|it| !(it.producer.ends_with("~cuts") && it.seq == 0 && it.rows == 0));
+    all.retain(|it| !(it.producer.ends_with("~cuts") && it.rows == 0));
     all
 }
 
