@@ -167,7 +167,9 @@ impl Backups {
         let has_regions =
             layout.partitions.values().any(|it| layout.region_of(it) != Regions::DEFAULT);
         let manifest = Manifest {
-            regions: regions.filter(|_| has_regions).collect(),
+            regions: regions
+                .filter(|_| has_regions && Some(Version::V13) <= active_version)
+                .collect(),
             cluster: self.ledger.cluster_id().await,
             snapshot: head.snapshot,
             generation: 0,

@@ -280,11 +280,13 @@ impl Manifest {
     }
 
     /// The region of a `target` cluster that takes each partition's batches. It is the one of the same name, and
-    /// regions that the target lacks take turns at those that are left. Rows of an unknown region get none.
+    /// regions that the target lacks take turns at those that are left. A lone one gets none, and so the gateway's.
     pub fn regions_in(&self, target: &Self) -> BTreeMap<PartitionId, String> {
         let [own, all] = [self, target].map(|it| BTreeSet::from_iter(it.regions.values()));
         let free = Some(&all - &own).filter(|it| !it.is_empty()).unwrap_or(all.clone());
-        let stand_ins = BTreeMap::from_iter(own.difference(&all).zip(free.iter().cycle()));
+        let stand_ins = BTreeMap::from_iter(
+            own.difference(&all).zip(free.iter().cycle()).filter(|_| own.len() > 1),
+        );
         let place = |name| all.get(name).or(stand_ins.get(&name).copied()).map(|it| it.to_string());
         self.regions.iter().filter_map(|(&id, name)| Some((id, place(name)?))).collect()
     }
