@@ -76,6 +76,11 @@ impl LabelSearch {
         self.rows
     }
 
+    /// The most memory that its samples come to hold.
+    pub fn most_bytes(&self) -> usize {
+        self.samples.iter().map(KeySample::most_bytes).sum()
+    }
+
     /// Takes in what [`crate::Writer::rows`] wrote.
     pub fn add(&mut self, copy: &[u8]) -> Result<()> {
         let coded = Reader::with_limit(copy, LARGEST_BYTES).coded_rows()?;

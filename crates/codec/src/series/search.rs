@@ -196,6 +196,11 @@ impl KeySample {
         }
     }
 
+    /// The most memory that it comes to hold. It takes in a second sample's rows before it is thinned out.
+    pub fn most_bytes(&self) -> usize {
+        2 * MOST_SAMPLE_ROWS * (self.columns.len() * size_of::<i64>() + size_of::<u32>())
+    }
+
     pub fn key(&self) -> usize {
         self.key
     }

@@ -27,7 +27,10 @@ use tallyfold_model::{
 use tallyfold_net::Versions;
 use tokio::{sync::watch, time::Instant};
 
-use super::{study::Study, write::Parcel};
+use super::{
+    study::{Searches, Study},
+    write::Parcel,
+};
 use crate::{
     Dictionaries,
     copies::{self, DeltaExtras, DeltaMessage, DigestPrefix, NewPage},
@@ -79,6 +82,7 @@ struct Shared {
     versions: watch::Receiver<Versions>,
     dictionaries: Dictionaries,
     studies: Mutex<BTreeMap<TableId, Arc<Mutex<Option<Study>>>>>,
+    searches: Searches,
     /// The tables whose last copy became a delta that kept none of its coding.
     recoded: Mutex<BTreeSet<TableId>>,
     streams: Mutex<BTreeMap<Shard, Arc<Outgoing>>>,
@@ -141,6 +145,7 @@ impl DeltaEncoder {
         dictionaries: Dictionaries,
     ) -> Self {
         Self(Arc::new(Shared {
+            searches: Searches::within(host.memory().child(0, dictionaries.budget_bytes())),
             host,
             versions,
             dictionaries,
@@ -221,11 +226,16 @@ fn has_only_numbers_beside(labels: Labels, table: &Table) -> bool {
 
 impl Encoding {
     fn run(&self, attempt: Attempt) -> Result<Option<Delta>> {
-        let Shared { dictionaries, studies, .. } = &*self.encoder.0;
+        let Shared { dictionaries, studies, searches, .. } = &*self.encoder.0;
         let spec = &self.table.spec;
         let study = studies.lock().entry(self.table.id).or_default().clone();
         let begin = || Study::new(spec, dictionaries.labels_in_use(self.table.id));
-        let labels = study.lock().get_or_insert_with(begin).labels(spec, &self.copy, self.rows);
+        let labels = study.lock().get_or_insert_with(begin).labels(
+            (searches, self.now),
+            &self.table,
+            &self.copy,
+            self.rows,
+        );
         let Some(labels) = labels else { return Ok(None) };
 
         dictionaries.expire(self.shard, self.table.limit);
