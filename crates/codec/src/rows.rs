@@ -5,7 +5,7 @@
 //! be clearly smaller to be chosen.
 
 use arrow::{
-    array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions},
+    array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringArray},
     datatypes::{DataType, SchemaRef},
 };
 use tallyfold_model::{Error, Result};
@@ -14,6 +14,7 @@ use crate::{
     Reader, Writer,
     column::{carrier, check_size},
     corrupt,
+    lazy::Ints,
     unpacked::{Unpacked, Values},
 };
 
@@ -128,12 +129,28 @@ impl<'a> Reader<'a> {
 
     /// The bytes of the texts that some rows have, where a text that is coded once counts once.
     pub fn text_bytes(&mut self) -> Result<usize> {
+        self.sum_over_texts(|words, _| words.value_data().len())
+    }
+
+    /// The same where a text counts for each row that has it, as it does in a digest.
+    pub fn spelled_text_bytes(&mut self) -> Result<usize> {
+        self.sum_over_texts(|words, codes| {
+            let lengths = Vec::from_iter(words.offsets().lengths());
+            codes.into_vec().iter().filter_map(|&code| lengths.get(code as usize)).sum()
+        })
+    }
+
+    /// `coded_bytes` measures a column that has each row's place among some words.
+    fn sum_over_texts(
+        &mut self,
+        coded_bytes: impl Fn(StringArray, Ints) -> usize,
+    ) -> Result<usize> {
         let coded = self.coded_rows()?;
         let carriers = coded.carriers()?;
         let texts = carriers.iter().enumerate().filter(|(_, carrier)| **carrier == DataType::Utf8);
         let bytes_of = |(at, carrier)| {
             Ok(match coded.unpack(at, carrier)?.values {
-                Values::Words { words, .. } => words.value_data().len(),
+                Values::Words { words, codes } => coded_bytes(words, codes),
                 Values::Array(text) => text.as_string::<i32>().value_data().len(),
                 Values::Ints(_) => 0,
             })

@@ -24,6 +24,9 @@ use crate::{
 };
 
 const SMALL_TEXT_BYTES: usize = 64 << 10;
+/// A block is checked against its batches' digests, which hash a text for each row that repeats it. So a batch's
+/// texts may take only so much a row, as if it had at least [`LIGHTEST_BATCH`] rows.
+const SPELLED_BYTES_A_ROW: usize = 256;
 /// A batch weighs its [rows and columns](by_columns), and at least one for each so many bytes, and at least so much.
 const BYTES_A_ROW: u32 = 8;
 const LIGHTEST_BATCH: u32 = 1024;
@@ -118,7 +121,11 @@ impl Request {
         for (batch, place) in run {
             let BatchCopy { bytes: copy, trimmed } = self.shard.wal.read_verified(batch, place)?;
             let rows = Reader::new(&copy).row_count()?;
-            if rows == 0 || Reader::new(&copy).text_bytes()? > SMALL_TEXT_BYTES {
+            let most_spelled_bytes = SPELLED_BYTES_A_ROW * rows.max(LIGHTEST_BATCH as usize);
+            if rows == 0
+                || Reader::new(&copy).text_bytes()? > SMALL_TEXT_BYTES
+                || Reader::new(&copy).spelled_text_bytes()? > most_spelled_bytes
+            {
                 return Ok(None);
             }
             metadata.push(BatchMetadata { rows, times: batch.times });
