@@ -58,8 +58,10 @@ pub struct Config {
     pub undrop_grace: Duration,
     /// The memory up to which the catalog may grow through this node. With none, it only has to fit a message.
     pub catalog_bytes: Option<u64>,
-    /// The memory for a keyed table's newest claims, and for the filters of its others.
+    /// The memory for the newest claims of all keyed tables, and for the filters of their others.
     pub directory_bytes: u64,
+    /// The most memory for a worker's copy of the keys that have changed hands. Beyond it, keys are looked up.
+    pub exceptions_bytes: usize,
 }
 
 impl Config {
@@ -99,6 +101,7 @@ impl Config {
             undrop_grace: Self::USUAL_UNDROP_GRACE,
             catalog_bytes: None,
             directory_bytes: 128 << 20,
+            exceptions_bytes: 256 << 20,
         }
     }
 

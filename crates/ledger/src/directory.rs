@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::{
     Arrival, Claim, Commit, HandOver, KeyGaps, KeySearch, Ledger,
+    node::Node,
     rules::{Command, Finding, KeyChange, LogPosition, dropped},
     storage::View,
 };
@@ -82,8 +83,7 @@ impl Ledger {
         after: Snapshot,
         since: Option<i64>,
     ) -> Result<(Vec<PlacedKey>, Snapshot)> {
-        let read = move |view: &Arc<View>| {
-            view.head.state.definitions.table(table).ok_or_else(|| dropped(table))?;
+        let read = move |view: &View| {
             let mut keys = Vec::new();
             view.handed_over(table, after, |key, owners| {
                 // Its earlier owners are listed too, since they get later times back if a later one vacates it.
@@ -93,7 +93,7 @@ impl Ledger {
             })?;
             Ok((keys, view.head.snapshot()))
         };
-        self.0.read_at_length(self.0.furthest(), read).await
+        self.0.read_directory(table, read).await
     }
 
     /// The partition that has every version of each of some rows, if its series key has any rows.
@@ -289,6 +289,22 @@ impl Ledger {
             false => window.note_possible(began.elapsed()),
         }
         answers.remove(0).map(|_| at)
+    }
+}
+
+impl Node {
+    /// A long read of one table's directory. A sweep deletes that only with the table, so unlike other reads
+    /// this is not repeated when batches are sealed or expire meanwhile.
+    pub(crate) async fn read_directory<T: Send + 'static>(
+        self: &Arc<Self>,
+        table: TableId,
+        read: impl FnOnce(&View) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let view = self.read_at_length(self.furthest(), |view| Ok(view.clone())).await?;
+        let had_table = view.head.state.definitions.table(table).is_some();
+        let outcome = self.host.io(move || read(&view)).await;
+        let has_table = self.view()?.head.state.definitions.table(table).is_some();
+        if had_table && has_table { self.suspect_index(outcome) } else { Err(dropped(table)) }
     }
 }
 

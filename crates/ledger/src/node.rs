@@ -101,6 +101,7 @@ impl Node {
         Self {
             lease: Mutex::new(lease::least(&config)).into(),
             spared_lease: Mutex::default(),
+            listings: Listings::within(cluster.host.memory().child(0, config.exceptions_bytes)),
             config,
             storage,
             host: cluster.host.clone(),
@@ -108,7 +109,6 @@ impl Node {
             cluster,
             ticks,
             bells: Bells::default(),
-            listings: Listings::default(),
             rivals: Rivals::default(),
             peer_reports: PeerReports::default(),
             wall_time: Default::default(),

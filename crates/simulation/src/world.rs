@@ -220,6 +220,7 @@ impl World {
         }
         if state.has_tiny_pages {
             (config.store.block_rows, config.store.masks_budget_bytes) = (200, 8 << 10);
+            config.ledger.exceptions_bytes = 2 << 10;
         }
         if state.is_sliced {
             (config.query.gather_bytes, config.query.slice_bytes) = (4000, 8000);

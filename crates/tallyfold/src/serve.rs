@@ -203,6 +203,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ledger.undrop_grace = Duration::from_millis(settings.undrop_grace_ms);
     config.ledger.catalog_bytes = Some(settings.memory_bytes as u64 / 32);
     config.ledger.directory_bytes = settings.memory_bytes as u64 / 32;
+    config.ledger.exceptions_bytes = settings.memory_bytes / 16;
     config.ledger.most_log_bytes = settings.memory_bytes as u64 / 32;
     config.ledger.detailed_batches = settings.detailed_batches;
     config.ledger.epoch_batches = settings.epoch_batches.get();

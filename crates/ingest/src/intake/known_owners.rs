@@ -94,7 +94,7 @@ impl Shared {
     ) {
         let cache = self.owners.read();
         let is_outdated = follower.exceptions(table, |exceptions| {
-            // The keys are slots, or the cluster is at version 11.
+            // The keys are slots, or their exceptions are too many or have yet to come.
             let Some(exceptions) = exceptions else {
                 if let Some(cached) = cache.of(table) {
                     routing.assign(|_, key| Some((cached.known(key)?, cached.as_of.into())));

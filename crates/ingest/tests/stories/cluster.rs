@@ -34,6 +34,7 @@ pub struct Cluster {
     /// For the nodes that start from now on.
     pub seeds: Vec<String>,
     detailed_batches: u64,
+    pub exceptions_bytes: usize,
     epoch_batches: u64,
     nodes: BTreeMap<u32, Node>,
 }
@@ -138,6 +139,7 @@ impl Cluster {
             former_stores: Vec::new(),
             seeds,
             detailed_batches: u64::MAX,
+            exceptions_bytes: 256 << 20,
             epoch_batches,
             nodes: BTreeMap::new(),
         };
@@ -158,6 +160,7 @@ impl Cluster {
         let joining = tallyfold_ledger::Config {
             epoch_batches: self.epoch_batches,
             detailed_batches: self.detailed_batches,
+            exceptions_bytes: self.exceptions_bytes,
             promotes_workers: false,
             has_quarantined: !self.former_stores.is_empty(),
             ..tallyfold_ledger::Config::new(me, self.seeds.clone())

@@ -72,6 +72,24 @@ impl Mirror {
         self.through = Some(through);
     }
 
+    /// How many keys it has.
+    pub fn keys(&self) -> usize {
+        self.tables.values().map(Mirrored::keys).sum()
+    }
+
+    /// Forgets its largest tables until at most so many keys are left.
+    pub fn shrink_to(&mut self, most_keys: usize) {
+        while self.keys() > most_keys
+            && let Some((&largest, _)) = self.tables.iter().max_by_key(|(_, it)| it.keys())
+        {
+            self.forget(largest);
+        }
+    }
+
+    pub fn forget(&mut self, table: TableId) {
+        self.tables.remove(&table);
+    }
+
     pub fn through(&self) -> Option<Snapshot> {
         self.through
     }
@@ -92,6 +110,11 @@ impl Mirror {
         Some((since, self.held.clone()))
     }
 
+    /// Whether a listing that was begun at a snapshot would still be taken.
+    pub fn awaits_listing(&self, table: TableId, since: Snapshot) -> bool {
+        self.tables.get(&table).and_then(|it| it.listing.as_ref()).is_some_and(|it| it.0 == since)
+    }
+
     /// Takes the listing that has been awaited since a snapshot. The feed must have come as far as the listing,
     /// so that it has brought every key whose owners may differ from the listed ones.
     pub fn complete(
@@ -109,6 +132,10 @@ impl Mirror {
 }
 
 impl Mirrored {
+    fn keys(&self) -> usize {
+        self.owners.len() + self.listing.as_ref().map_or(0, |(_, changed)| changed.len())
+    }
+
     fn change(
         &mut self,
         at: Snapshot,

@@ -3,7 +3,7 @@
 //! No row lies outside its key's owners. So if a key has a sole owner, a committed row shows which that is.
 //! The other keys are the *exceptions*: those with several owners, a reservation or a doubt. A worker has a
 //! [`mirror`] of the exceptions that name one of its partitions. Its feed brings their changes, and after a
-//! start it fetches a [`listing`] once.
+//! start it fetches a [`listing`] once. If they do not fit its memory, it looks the table's keys up instead.
 //!
 //! Three rules keep that proof sound. The claims' model finds a misplaced row without any one of them.
 //!
@@ -23,6 +23,9 @@ use crate::storage::View;
 
 /// A page must arrive within a second, so a worker with more changes than this fetches a listing instead.
 const MOST_CHANGES_A_PAGE: usize = 8192;
+
+/// About the memory that an exception takes in a map.
+pub(crate) const EXCEPTION_BYTES: usize = 176;
 
 /// The keys that have changed since a worker's last page, each with its owners afterwards, in order. There
 /// are none if the worker must begin again.

@@ -8,7 +8,7 @@ mod source;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, Catalog, Digest, Entry, Error, Layout, NodeId, PartitionId, Removals, Result, Shard,
@@ -24,7 +24,6 @@ use self::source::Hurries;
 use crate::{
     Config, Fences, Outdated,
     cluster::{Cluster, Introduce},
-    exceptions::mirror::Mirror,
     feed::HOLD,
     high_water_mark::{AskWorker, LossAccepted},
     known_digests::KnownDigests,
@@ -88,9 +87,7 @@ struct Inner {
     shunned: Mutex<BTreeMap<NodeId, Instant>>,
     hurries: Mutex<Hurries>,
     digests: Mutex<KnownDigests>,
-    mirror: RwLock<Mirror>,
-    /// Held while exceptions are listed.
-    listing: tokio::sync::Mutex<()>,
+    mirroring: exceptions::Mirroring,
     /// Ends the poll that is held, for one that is answered at once.
     page_wanted: Notify,
 }
@@ -129,6 +126,7 @@ impl Follower {
         }
         let inner = Arc::new(Inner {
             lineage,
+            mirroring: exceptions::Mirroring::new(cluster.host.memory(), config.exceptions_bytes),
             archive: Archive::start(cluster.clone(), config.has_quarantined),
             cluster,
             known: Mutex::default(),
@@ -138,8 +136,6 @@ impl Follower {
             shunned: Mutex::default(),
             hurries: Mutex::default(),
             digests: Mutex::default(),
-            mirror: RwLock::default(),
-            listing: Default::default(),
             page_wanted: Notify::new(),
         });
         inner.cluster.serve(&inner, |inner, _, LossAccepted(timeline_ids)| async move {

@@ -237,7 +237,8 @@ impl Follower {
         }
         if let Some(news) = exceptions {
             let held = held(&known.layout, self.0.cluster.me.id, cursor).map(|it| it.0).collect();
-            self.0.mirror.write().advance((known.seen, through), held, catalog.as_deref(), news);
+            let span = (known.seen, through);
+            self.0.mirroring.change(|mirror| mirror.advance(span, held, catalog.as_deref(), news));
         }
         known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
         known.fences = fences.unwrap_or_else(|| known.fences.clone());

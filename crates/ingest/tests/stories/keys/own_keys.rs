@@ -56,6 +56,41 @@ async fn hundreds_of_hand_overs_refuse_no_commit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn moved_meters_are_listed_in_pages_and_looked_up_once_they_do_not_fit() {
+    // That holds 200 of them, and a page has 25.
+    let mut cluster = Cluster::of(9).await;
+    cluster.exceptions_bytes = 36_000;
+    for gateway in 0..3 {
+        let machine = cluster.kill(gateway);
+        cluster.start(gateway, machine).await;
+        cluster.heal().await;
+    }
+    let mut story = Story::of(cluster, spec(&[0, 1])).await.settled().await.calm();
+    story.save(0, id("a", 1), &readings(100..400, 0)).await.unwrap();
+    let (worker, to, mut seq) = (story.home_of(0), story.owner(10, 0), 1);
+    for (moved, look_ups) in [(100..250, 0), (250..400, 1)] {
+        for meter in moved.clone() {
+            story.hand_over(meter, to, 10 * SECOND).await;
+        }
+        // A batch finds the mirror as the feed has left it, and the next needs a listing.
+        for _ in 0..2 {
+            seq += 1;
+            seconds(2).await;
+            let rows = [readings(100..moved.end, 0), readings(100..moved.end, 500)].concat();
+            let (calls, took) = story.cost(worker, id("a", seq), &rows).await;
+            assert!(
+                calls[0].min(1) == look_ups && took < Duration::from_secs(1),
+                "{calls:?}, {took:?}"
+            );
+            assert_eq!(story.parts(&id("a", seq)).await.len(), 2);
+            story.restart_workers().await;
+        }
+        story.save(worker, id("a", 100 + seq), &readings([0], 0)).await.unwrap();
+    }
+    assert_eq!(story.rows_at_their_owners().await, 332 + 4 * 150 + 4 * 300);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_commit_that_is_refused_takes_no_look_up_and_no_wait_for_the_feed() {
     let story = Story::new().await.settled().await.calm();
     let worker = story.home_of(0);

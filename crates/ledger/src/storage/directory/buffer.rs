@@ -9,12 +9,12 @@ use rustc_hash::FxHashMap;
 use tallyfold_model::{Code, KeyFingerprint, Owners, PartitionId, Result, Snapshot, Span, TableId};
 
 use super::{
-    Buffers,
+    buffers::Buffers,
     page::Page,
     run::{Run, RunWriter},
-    run_files::{end_of, keys_in, unfolded_in},
+    run_files::{Place, RunFiles, end_of, keys_in, unfolded_in},
 };
-use crate::storage::View;
+use crate::{exceptions::EXCEPTION_BYTES, storage::View};
 
 pub struct Buffer {
     /// They follow each other from the log's start.
@@ -27,6 +27,8 @@ pub struct Buffer {
     exceptions: FxHashMap<KeyFingerprint, Option<Owners>>,
     /// How many changes that took.
     unfolded: u64,
+    /// The snapshot of the last of all its changes.
+    pub changed: Snapshot,
 }
 
 /// Whether a reader may be told of changes that are later than its view.
@@ -39,7 +41,8 @@ pub enum Freshness {
 impl Buffer {
     pub fn after(runs: Vec<Arc<Run>>) -> Self {
         let (sole, exceptions) = Default::default();
-        Self { through: end_of(&runs), runs, sole, exceptions, unfolded: 0 }
+        let through = end_of(&runs);
+        Self { through, runs, sole, exceptions, unfolded: 0, changed: through }
     }
 
     /// `None` if the key has not changed after the runs.
@@ -54,7 +57,8 @@ impl Buffer {
 
     /// Takes in the next record of the journal.
     fn add(&mut self, at: Snapshot, changes: Page) {
-        (self.through, self.unfolded) = (at, self.unfolded + changes.len() as u64);
+        (self.through, self.changed) = (at, at);
+        self.unfolded += changes.len() as u64;
         if !self.exceptions.is_empty() {
             changes.sole.iter().for_each(|it| _ = self.exceptions.remove(&KeyFingerprint(it.0)));
         }
@@ -68,6 +72,32 @@ impl Buffer {
         (self.runs, self.unfolded) = (self.all_runs()?, 0);
         self.sole.clear();
         self.exceptions.clear();
+        Ok(())
+    }
+
+    /// The memory that its changes take, as far as they are in no file.
+    pub fn unwritten_bytes(&self) -> u64 {
+        let sole = self.sole.capacity() * (size_of::<(u64, PartitionId)>() + 4);
+        let exceptions = self.exceptions.capacity() * EXCEPTION_BYTES;
+        (sole + exceptions) as u64 + self.runs.iter().map(|run| run.unwritten_bytes()).sum::<u64>()
+    }
+
+    /// The same with the filters of its runs.
+    pub fn bytes(&self) -> u64 {
+        self.unwritten_bytes() + self.runs.iter().map(|run| run.filter_bytes()).sum::<u64>()
+    }
+
+    /// Frees its hash tables, and writes what is in memory to one file. After an error that is left as runs.
+    pub fn spill(&mut self, table: TableId, files: &RunFiles) -> Result<()> {
+        if self.newest_keys() > 0 {
+            self.close_run()?;
+        }
+        (self.sole, self.exceptions) = Default::default();
+        if let Some(first) = self.runs.iter().position(|run| run.path().is_none()) {
+            let old = &self.runs[first..];
+            let new = files.merge(table, old, unfolded_in(old), Place::File)?;
+            self.runs.splice(first.., [new]);
+        }
         Ok(())
     }
 
@@ -109,14 +139,18 @@ impl View {
     ) -> Result<T> {
         let (at, mut buffers) = (self.head.snapshot(), self.directories.buffers.lock());
         let is_usable = |it: &Buffer| freshness == Freshness::AtLeast || it.through <= at;
-        if let Some(buffer) = buffers.get(&table).filter(|it| is_usable(it) && at <= it.through) {
+        if let Some(buffer) =
+            buffers.all().get(&table).filter(|it| is_usable(it) && at <= it.through)
+        {
             return Ok(read(buffer));
         }
-        let buffer = match buffers.remove(&table).filter(is_usable) {
+        let buffer = match buffers.remove(table).filter(is_usable) {
             Some(buffer) => self.read_journal(table, buffer, false)?,
             None => self.read_journal(table, self.load_buffer(table, &buffers)?, true)?,
         };
-        Ok(read(buffers.entry(table).or_insert(buffer)))
+        let outcome = read(&buffer);
+        buffers.insert(table, buffer, &self.directories.files);
+        Ok(outcome)
     }
 
     /// Reads a table's runs. If one cannot be read, they are made anew and it is tried once more.
@@ -131,7 +165,7 @@ impl View {
             }
             tracing::warn!("the runs of a key directory are made again: {}", error.for_log());
             let mut buffers = self.directories.buffers.lock();
-            buffers.remove(&table);
+            buffers.remove(table);
             self.directories.files.remove_all(table)?;
             drop(buffers);
             read()
@@ -145,7 +179,7 @@ impl View {
         if end_of(&runs) < layout.folded {
             let pages = self.directory_pages(table).map(|it| Page::decode(&it?.1));
             let span = Span { after: Snapshot::EMPTY, through: layout.folded };
-            runs = vec![files.write(table, span, (layout.keys, 0), pages)?];
+            runs = vec![files.write(table, span, (layout.keys, 0), Place::BySize, pages)?];
         }
         Ok(Buffer::after(runs))
     }

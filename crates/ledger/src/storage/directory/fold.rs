@@ -13,7 +13,7 @@ use super::{
     buffer::{Buffer, Freshness},
     page::{Layout, Page},
     run::{Run, merged},
-    run_files::{due_to_merge, end_of},
+    run_files::{Place, due_to_merge, end_of},
 };
 use crate::storage::{View, Writes, decode, encode, keys};
 
@@ -30,7 +30,7 @@ impl View {
     /// Whether [`Self::tend_directories`] has work to do. It does not block.
     pub(in crate::storage) fn directories_need_tending(&self) -> bool {
         let Some(buffers) = self.directories.buffers.try_lock() else { return false };
-        let tables = &self.head.state.ownership.0;
+        let (buffers, tables) = (buffers.all(), &self.head.state.ownership.0);
         let is_due = |(table, it): (_, &Buffer)| match tables.contains_key(table) {
             true => due_to_merge(&it.runs).is_some() || self.is_worth_folding(it),
             false => it.keys_and_unfolded().0 > 0,
@@ -63,15 +63,20 @@ impl View {
         let mut runs = self.with_buffer(table, Freshness::AtLeast, |it| it.runs.clone())?;
         runs.retain(|run| run.span().through <= self.head.snapshot());
         if let Some((old, new)) = self.directories.files.merge_due(table, &runs)? {
-            self.directories.buffers.lock().entry(table).and_modify(|it| it.replace(&old, new));
+            let mut buffers = self.directories.buffers.lock();
+            if let Some(mut buffer) = buffers.remove(table) {
+                buffer.replace(&old, new);
+                buffers.insert(table, buffer, &self.directories.files);
+            }
         }
         Ok(())
     }
 
     fn remove_unused_runs(&self) -> Result<()> {
         let mut buffers = self.directories.buffers.lock();
-        buffers.retain(|table, _| self.head.state.ownership.0.contains_key(table));
-        let used = buffers.values().flat_map(|it| &it.runs).filter_map(|run| run.path()).collect();
+        buffers.retain(|table| self.head.state.ownership.0.contains_key(&table));
+        let used =
+            buffers.all().values().flat_map(|it| &it.runs).filter_map(|run| run.path()).collect();
         self.directories.files.remove_all_but(&used)
     }
 
@@ -88,9 +93,9 @@ impl View {
 
         let mut buffers = self.directories.buffers.lock();
         // After an error the writes may have taken effect or not, so the layout must be read again.
-        buffers.remove(&table);
+        buffers.remove(table);
         self.index.write(writes)?;
-        buffers.insert(table, Buffer::after(vec![run]));
+        buffers.insert(table, Buffer::after(vec![run]), &self.directories.files);
         Ok(())
     }
 
@@ -102,7 +107,7 @@ impl View {
             true => self.with_buffer(table, Freshness::Exactly, Buffer::all_runs)?,
             false => self.read_journal(table, Buffer::after(runs), false)?.all_runs(),
         };
-        self.directories.files.merge(table, &runs?, 0)
+        self.directories.files.merge(table, &runs?, 0, Place::BySize)
     }
 
     fn rewrite_pages(&self, table: TableId, run: &Arc<Run>) -> Result<Layout> {

@@ -87,14 +87,17 @@ fn large_directory() {
         figure("status", "VmHWM:") / 1e3,
     );
     let began = Instant::now();
-    view.exceptions(TABLE, |_, _| ()).unwrap();
+    let mut next = Some(KeyFingerprint(0));
+    while let Some(from) = next {
+        next = view.exceptions(TABLE, from, 1, |_, _| 0).unwrap().1;
+    }
     println!("one pass over all keys takes {:.2?}", began.elapsed());
 
     drop((view, first));
     let (began, view) = (Instant::now(), replica().load().unwrap().unwrap());
     view.owners(TABLE, &[key(0)]).unwrap();
     println!("the first look-up after a restart ends after {:.2?}", began.elapsed());
-    view.directories.buffers.lock().clear();
+    view.directories.buffers.lock().retain(|_| false);
     view.directories.files.remove_all(TABLE).unwrap();
     let began = Instant::now();
     view.owners(TABLE, &[key(0)]).unwrap();

@@ -6,13 +6,15 @@
 //! only once most of it is outdated (`fold`).
 //!
 //! Look-ups read neither. They read a `buffer` of the newest changes, and a few sorted `run`s of the
-//! others, which are derived from the pages and the journal, and merged in tiers (`run_files`).
+//! others, which are derived from the pages and the journal, and merged in tiers (`run_files`). All tables
+//! share the memory for those (`buffers`).
 //!
 //! A record of the journal never changes, so it does no harm if it is ahead of the head after a crash.
 //! Pages take in only changes before which no replay of the log can begin.
 
 mod amendments;
 mod buffer;
+mod buffers;
 mod fold;
 #[cfg(test)]
 mod measure;
@@ -23,7 +25,7 @@ mod run_files;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -33,6 +35,7 @@ use tallyfold_model::{KeyFingerprint, Owners, PartitionId, Result, Snapshot, Tab
 pub(super) use self::amendments::Amendments;
 use self::{
     buffer::{Buffer, Freshness},
+    buffers::Buffers,
     page::Layout,
     recent::RecentChanges,
     run::merged,
@@ -44,8 +47,9 @@ use super::{Pairs, View, decode, keys};
 pub(super) const RUNS_SUFFIX: &str = "-keys";
 /// The log waits while so many keys are looked for in a buffer.
 const KEYS_AT_ONCE: usize = 4096;
+/// A search for exceptions ends after so many keys, so that it answers soon however large the directory is.
+const MOST_KEYS_READ: usize = 1 << 23;
 
-type Buffers = BTreeMap<TableId, Buffer>;
 type Claims = Vec<(KeyFingerprint, Owners)>;
 
 /// What all views of one index share of its directories.
@@ -124,20 +128,38 @@ impl View {
         })
     }
 
-    /// The keys that have no [sole](Owners::sole) owner, as of this view or a later one. It reads all keys.
+    /// The keys that have no [sole](Owners::sole) owner, in order from a fingerprint on, as of this view or a
+    /// later one. It ends once they have reached a `weight` of `most`, or after a short
+    /// read, and gives the fingerprint from which there may be more. Those that weigh nothing are left out.
     pub fn exceptions(
         &self,
         table: TableId,
-        mut visit: impl FnMut(KeyFingerprint, &Owners),
-    ) -> Result<()> {
-        let all = self.with_sound_runs(table, || {
+        from: KeyFingerprint,
+        most: usize,
+        weight: impl Fn(KeyFingerprint, &Owners) -> usize,
+    ) -> Result<(Claims, Option<KeyFingerprint>)> {
+        self.with_sound_runs(table, || {
             let runs = self.with_buffer(table, Freshness::AtLeast, Buffer::all_runs)??;
-            merged(&runs, 0).map(|chunk| Ok(chunk?.0.exceptions)).collect::<Result<Vec<_>>>()
-        })?;
-        for (key, owners) in all.iter().flatten() {
-            owners.iter().for_each(|owners| visit(*key, owners));
-        }
-        Ok(())
+            let (mut claims, mut sum, mut read) = (Vec::new(), 0, 0);
+            for chunk in merged(&runs, from.0) {
+                let (changes, end) = chunk?;
+                read += changes.len();
+                for (key, owners) in
+                    changes.exceptions.into_iter().filter_map(|(key, it)| Some((key, it?)))
+                {
+                    if sum >= most {
+                        return Ok((claims, Some(key)));
+                    }
+                    let weight = weight(key, &owners);
+                    claims.extend((weight > 0).then_some((key, owners)));
+                    sum += weight;
+                }
+                if read >= MOST_KEYS_READ && end < Layout::END {
+                    return Ok((claims, Some(KeyFingerprint(end))));
+                }
+            }
+            Ok((claims, None))
+        })
     }
 
     /// At least those keys that have several owners, and have been handed over after a snapshot. One may

@@ -27,6 +27,7 @@ pub struct Run {
     pages: Pages,
 }
 
+#[derive(Clone)]
 enum Pages {
     Memory(Bytes),
     File(Arc<dyn File>, String),
@@ -96,6 +97,25 @@ impl Run {
             Pages::Memory(_) => None,
             Pages::File(_, path) => Some(path),
         }
+    }
+
+    /// The memory that its pages take.
+    pub fn unwritten_bytes(&self) -> u64 {
+        match &self.pages {
+            Pages::Memory(bytes) => bytes.len() as u64,
+            Pages::File(..) => 0,
+        }
+    }
+
+    pub fn filter_bytes(&self) -> u64 {
+        size_of_val(&self.summary.filter[..]) as u64
+    }
+
+    /// The same run, in which each look-up reads a page.
+    pub fn without_filter(&self) -> Self {
+        let offsets = self.summary.offsets.clone();
+        let summary = Summary { offsets, filter: Vec::new(), ..self.summary };
+        Self { summary, pages: self.pages.clone() }
     }
 
     /// Tells of those of some keys that it has, and leaves the others in the list, which must be in order.

@@ -24,14 +24,22 @@ const LARGEST_FILTER_ONE_IN: u64 = 4;
 
 type Merge = (Vec<Arc<Run>>, Arc<Run>);
 
+/// Where a new run is kept.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    /// In memory, if it is no larger than a buffer.
+    BySize,
+    File,
+}
+
 pub struct RunFiles {
     host: Host,
     folder: String,
-    budget_bytes: u64,
+    pub budget_bytes: u64,
 }
 
 impl RunFiles {
-    /// The budget is for a table's buffer and filters.
+    /// The budget is for the buffers and filters of all tables, and one alone may take all of it.
     pub fn new(host: Host, folder: String, budget_bytes: u64) -> Self {
         Self { host, folder, budget_bytes }
     }
@@ -61,10 +69,11 @@ impl RunFiles {
         table: TableId,
         span: Span,
         (keys, unfolded): (u64, u64),
+        place: Place,
         mut chunks: impl Iterator<Item = Result<Page>>,
     ) -> Result<Arc<Run>> {
         let mut file = None;
-        if keys > self.buffered_keys() {
+        if place == Place::File || keys > self.buffered_keys() {
             let path = format!("{}/{}-{:016x}", self.folder, table.0, self.host.random());
             file = Some((self.host.create(&path)?, path));
         }
@@ -75,17 +84,25 @@ impl RunFiles {
     }
 
     /// One run in place of some that follow each other. See [`Run::unfolded`].
-    pub fn merge(&self, table: TableId, runs: &[Arc<Run>], unfolded: u64) -> Result<Arc<Run>> {
+    pub fn merge(
+        &self,
+        table: TableId,
+        runs: &[Arc<Run>],
+        unfolded: u64,
+        place: Place,
+    ) -> Result<Arc<Run>> {
         let after = runs.first().map_or(Snapshot::EMPTY, |run| run.span().after);
         let (span, keys) = (Span { after, through: end_of(runs) }, keys_in(runs));
-        self.write(table, span, (keys, unfolded), merged(runs, 0).map(|chunk| Ok(chunk?.0)))
+        self.write(table, span, (keys, unfolded), place, merged(runs, 0).map(|chunk| Ok(chunk?.0)))
     }
 
     /// Those of some runs that are due to be merged, and the run for their place. While the disk takes no
     /// file they stay as they are.
     pub fn merge_due(&self, table: TableId, runs: &[Arc<Run>]) -> Result<Option<Merge>> {
         let Some(due) = due_to_merge(runs) else { return Ok(None) };
-        match self.merge(table, due, unfolded_in(due)) {
+        // What has had to leave the memory does not come back.
+        let place = if due[0].path().is_some() { Place::File } else { Place::BySize };
+        match self.merge(table, due, unfolded_in(due), place) {
             Err(error) if error.code != Code::Corrupt => Ok(None),
             merged => Ok(Some((due.to_vec(), merged?))),
         }

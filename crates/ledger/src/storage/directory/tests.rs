@@ -1,6 +1,6 @@
 //! The directory on disk against a plain map, through merges, folds, replays, crashes and rot.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -119,9 +119,14 @@ impl World {
 
         let mut moved = self.truth.clone();
         moved.retain(|_, owners| owners.sole().is_none());
-        let mut exceptions = BTreeMap::new();
-        self.view.exceptions(TABLE, |key, it| drop(exceptions.insert(key, it.clone()))).unwrap();
-        assert!(exceptions == moved);
+        let (mut exceptions, mut next) = (Vec::new(), Some(KeyFingerprint(0)));
+        while let Some(from) = next {
+            let some;
+            (some, next) = self.view.exceptions(TABLE, from, 100, |_, _| 1).unwrap();
+            assert!(some.len() <= 100);
+            exceptions.extend(some);
+        }
+        assert!(exceptions.into_iter().eq(moved.clone()));
         self.view.handed_over(TABLE, Snapshot::EMPTY, |key, _| drop(moved.remove(&key))).unwrap();
         assert!(moved.is_empty());
     }
@@ -213,6 +218,52 @@ fn a_key_may_pass_between_one_owner_several_and_none_in_any_order() {
         world.released = keys.iter().copied().map(KeyFingerprint).collect();
         world.view.tend_directories().unwrap();
         world.check();
+    }
+}
+
+#[test]
+fn many_tables_share_one_budget_and_keep_their_owners() {
+    for seed in 0..6 {
+        let (mut world, mut truth) = (World::new(seed), BTreeMap::<_, BTreeMap<_, _>>::new());
+        let (tables, most_keys) =
+            (world.random.random_range(2..60), world.random.random_range(2..150));
+        for at in 1..400 {
+            let table = TableId(world.random.random_range(..tables));
+            world.view.head.state.ownership.0.entry(table).or_default();
+            let (known, random) = (truth.entry(table).or_default(), &mut world.random);
+            let mut keys =
+                Vec::from_iter(known.keys().copied().filter(|_| random.random_ratio(1, 30)));
+            let count = random.random_range(1..most_keys);
+            keys.extend((0..count).map(|_| KeyFingerprint(random.random_range(..Layout::END))));
+            let amend = |key, found: Option<Owners>| {
+                assert_eq!(found, known.get(&key).cloned().flatten());
+                let sole = Owners::only(PartitionId(random.random_range(..8)));
+                let moved = sole.handed_over(1, PartitionId(40), RetentionWatermark::NONE);
+                let owners = found.map_or(Some(sole), |_| random.random::<bool>().then_some(moved));
+                known.insert(key, owners.clone());
+                owners
+            };
+            let mut amendments = Amendments::to(&world.view);
+            amendments.amend_knowing(Snapshot(at), (table, &keys), Snapshot::EMPTY, amend).unwrap();
+            world.view.index.write(amendments.writes()).unwrap();
+            let earlier = world.view.clone();
+            world.view.head.applied = Some(LogId::new(Ballot { term: 1, node_id: NodeId(0) }, at));
+            let (keys, owners): (Vec<_>, Vec<_>) = known.clone().into_iter().unzip();
+            assert!(world.view.owners(table, &keys).unwrap() == owners);
+            let bytes: u64 =
+                world.view.directories.buffers.lock().all().values().map(Buffer::bytes).sum();
+            assert!(bytes <= 2 * BUDGET_BYTES, "{bytes} bytes with the seed {seed}");
+            match world.random.random_range(0..60) {
+                0 => earlier.fold_directory(table).unwrap(),
+                1 => earlier.tend_directories().unwrap(),
+                2 => world.sweep().unwrap(),
+                3 => {
+                    world.replica.checkpoint(&world.view).unwrap();
+                    world.lose_power();
+                }
+                _ => {}
+            }
+        }
     }
 }
 
