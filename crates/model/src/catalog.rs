@@ -142,28 +142,6 @@ impl Table {
         rows
     }
 
-    /// Its columns as they were before each alteration that may have given a name in a batch another
-    /// meaning, newest first and back to a snapshot, also under each of its former defaults and without later constraints.
-    pub fn specs_before_renames(&self, since: Snapshot) -> Vec<TableSpec> {
-        let (mut spec, mut former) = (self.spec.clone(), self.spec.under_former_rules());
-        // A condition has the present names.
-        Arc::make_mut(&mut spec.declared).checks.clear();
-        for alteration in self.history.alterations.iter().rev().filter(|it| it.snapshot >= since) {
-            // Until there is a column `Kwh`, that name means `kwh`.
-            let mut added = spec.columns.iter().skip(alteration.former_width);
-            let takes_a_name = added.any(|it| it.name != it.name.to_lowercase());
-            spec.columns.truncate(alteration.former_width);
-            for (at, name) in &alteration.former_names {
-                spec.columns[*at].name = name.clone();
-            }
-            if takes_a_name || !alteration.former_names.is_empty() {
-                former.push(spec.clone());
-                former.extend(spec.under_former_rules());
-            }
-        }
-        former
-    }
-
     /// Whether a name stood for another of its columns at a snapshot than it does now.
     pub fn had_other_column(&self, name: &str, at: Snapshot) -> bool {
         let now = self.spec.columns.iter().position(|it| it.name == name);

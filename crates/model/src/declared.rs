@@ -317,20 +317,14 @@ impl TableSpec {
         spec
     }
 
-    /// The same columns under each of the other rules by which an earlier batch may have been read.
-    pub(crate) fn under_former_rules(&self) -> Vec<Self> {
-        let present = (self.declared.tightenings > 0).then(|| self.declared.constant_defaults());
-        let with = |defaults: &BTreeMap<usize, String>| {
-            let mut spec = self.clone();
-            Arc::make_mut(&mut spec.declared).checks.clear();
-            for at in 0..spec.columns.len() {
-                let default = defaults.get(&at).cloned().map(ColumnDefault::Constant);
-                spec.change_rules(at, |rules| {
-                    (rules.default, rules.is_required) = (default, false)
-                });
-            }
-            spec
-        };
-        present.iter().chain(self.declared.former_defaults.iter().rev()).map(with).collect()
+    /// The same columns under other constant defaults, and without the constraints that may have come since.
+    pub(crate) fn under_defaults(&self, defaults: &BTreeMap<usize, String>) -> Self {
+        let mut spec = self.clone();
+        Arc::make_mut(&mut spec.declared).checks.clear();
+        for at in 0..spec.columns.len() {
+            let default = defaults.get(&at).cloned().map(ColumnDefault::Constant);
+            spec.change_rules(at, |rules| (rules.default, rules.is_required) = (default, false));
+        }
+        spec
     }
 }

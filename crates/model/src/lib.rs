@@ -15,6 +15,7 @@ pub mod encoding;
 mod error;
 mod fill;
 mod floor;
+mod former_declarations;
 mod history;
 mod ids;
 mod key;

@@ -195,7 +195,7 @@ impl KnownTable {
     /// Each declaration under which a saved batch may have been read, from the present one back.
     /// They are those by which the cluster recognises a replay.
     pub fn declarations(&self) -> impl Iterator<Item = TableSpec> {
-        let former = std::iter::once_with(|| self.stored.specs_before_renames(Snapshot::EMPTY));
+        let former = std::iter::once_with(|| self.stored.former_declarations(Snapshot::EMPTY));
         std::iter::once(self.stored.spec.clone()).chain(former.flatten())
     }
 }

@@ -77,7 +77,7 @@ impl Shared {
         body: &Bytes,
     ) -> Result<Option<Receipt>> {
         let mut tried = Vec::new();
-        for spec in table.specs_before_renames(Snapshot::EMPTY) {
+        for spec in table.former_declarations(Snapshot::EMPTY) {
             let former = Arc::new(Table { spec, ..Table::clone(table) });
             let saving = async {
                 let (parcel, _reservation) =

@@ -20,7 +20,7 @@ use tallyfold_model::{
 use tokio::time::sleep;
 
 use super::{
-    Receipt, Shared, conflict,
+    Receipt, Shared,
     delta::LikelyForm,
     floor::unlisted,
     homes::main_key,
@@ -29,6 +29,7 @@ use super::{
     place::place,
     routing::{BatchKeys, Share},
     timetable::{CommitTiming, Slot},
+    verdict::conflict,
     window::Permit,
     writer::OpenAttempt,
 };
