@@ -73,8 +73,12 @@ impl PartWriter {
         Ok(Self { writer: writer.map_err(unwritable)?, records: Vec::new(), text_bytes: 0 })
     }
 
-    pub fn add(&mut self, record: BatchRecord, rows: &RecordBatch) -> Result<()> {
+    /// Ends the batch whose rows have been written since the last.
+    pub fn end_batch(&mut self, record: BatchRecord) {
         self.records.push(record);
+    }
+
+    pub fn write(&mut self, rows: &RecordBatch) -> Result<()> {
         let texts = rows.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
         self.text_bytes += texts.flat_map(|it| it.offsets().lengths()).sum::<usize>();
         self.writer.write(rows).map_err(unwritable)
@@ -269,7 +273,8 @@ mod tests {
                 original: None,
                 within: None,
             };
-            writer.add(record, rows).unwrap();
+            writer.write(rows).unwrap();
+            writer.end_batch(record);
         }
         writer.finish(0, None).unwrap()
     }

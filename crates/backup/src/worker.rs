@@ -7,14 +7,14 @@
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use arrow::{
-    array::{RecordBatch, new_null_array},
+    array::{ArrayRef, RecordBatch, new_null_array},
     datatypes::SchemaRef,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_ingest::{
-    CopyDecoder, FillEvaluator, Original, Placed, PredicateCompiler, positions,
+    CopyDecoder, FillEvaluator, Original, Placed, PredicateCompiler, Slices, positions,
 };
 use tallyfold_ledger::{Follower, ShardStatus};
 use tallyfold_model::{
@@ -162,7 +162,7 @@ impl PartWorker {
             let task = task.clone();
             let step = move || -> Result<_> {
                 for rows in read.rows(&task.batches[remains.len()..]) {
-                    remains.push(task.remains(remains.len(), &rows?));
+                    remains.push(task.remains(remains.len(), &rows?, |_, _| Ok(()))?);
                 }
                 Ok(remains)
             };
@@ -214,11 +214,13 @@ impl PartWorker {
         Ok(Copies {
             copies,
             decoder,
-            schema: task.schema(),
-            spec: spec_at(&task.table, snapshot),
-            fills: self.fills.clone(),
+            columns: Arc::new(Columns {
+                schema: task.schema(),
+                spec: spec_at(&task.table, snapshot),
+                fills: self.fills.clone(),
+                dropped: task.dropped_columns(),
+            }),
             last_rewrite: task.table.last_rewrite(),
-            dropped: task.dropped_columns(),
             keyed,
         })
     }
@@ -236,9 +238,19 @@ struct Rows {
     superseded: Option<Placed>,
     /// Whether they may have had values in dropped columns, which are NULL here, or have been given those of fills.
     are_blanked: bool,
+    /// Given if they are still as they are stored, since their fills may make them too large to have at once.
+    unfilled: Option<Arc<Columns>>,
 }
 
 impl Rows {
+    /// Some of them as they are backed up.
+    fn slices(&self, some: &Placed) -> impl Iterator<Item = Result<RecordBatch>> {
+        let whole = self.unfilled.is_none().then(|| Ok(some.rows.clone()));
+        let filled =
+            |columns: Arc<Columns>| Slices::new(some.rows.clone(), move |it| columns.filled(it));
+        whole.into_iter().chain(self.unfilled.clone().map(filled).into_iter().flatten())
+    }
+
     fn all(&self) -> impl Iterator<Item = &Placed> {
         [&self.counting].into_iter().chain(&self.superseded)
     }
@@ -248,17 +260,42 @@ impl Rows {
     }
 }
 
+/// The table's columns at the backup's snapshot.
+struct Columns {
+    schema: SchemaRef,
+    spec: TableSpec,
+    fills: FillEvaluator,
+    /// See [`WritePart::dropped_columns`].
+    dropped: Vec<(usize, Snapshot)>,
+}
+
+impl Columns {
+    /// The dropped ones, but for the stamp.
+    fn blanks(&self) -> impl Iterator<Item = usize> {
+        self.dropped.iter().map(|it| it.0).filter(|&at| Some(at) != self.spec.stamp_column())
+    }
+
+    fn blanked(&self, mut columns: Vec<ArrayRef>) -> Result<RecordBatch> {
+        for at in self.blanks() {
+            columns[at] = new_null_array(columns[at].data_type(), columns[at].len());
+        }
+        RecordBatch::try_new(self.schema.clone(), columns).map_err(|_| Error::met_a_bug())
+    }
+
+    fn filled(&self, stored: &RecordBatch) -> Result<RecordBatch> {
+        let mut columns = (self.fills.0)(&self.spec, stored, Misfit::IsNull)?.columns().to_vec();
+        self.spec.stamp(&mut columns);
+        self.blanked(columns)
+    }
+}
+
 /// What has been read of some consecutive batches.
 struct Copies {
     copies: Vec<Option<BatchCopy>>,
     decoder: CopyDecoder,
-    schema: SchemaRef,
-    spec: TableSpec,
-    fills: FillEvaluator,
+    columns: Arc<Columns>,
     /// The batches before it never count again, and are restored without any later column.
     last_rewrite: Option<Snapshot>,
-    /// See [`WritePart::dropped_columns`].
-    dropped: Vec<(usize, Snapshot)>,
     /// Tells which rows of a keyed table are superseded, if those are set apart.
     keyed: Option<ShardReader>,
 }
@@ -266,48 +303,37 @@ struct Copies {
 impl Copies {
     /// Each one's rows, with the columns of the backup's snapshot. `batches` begins with the first.
     fn rows(&self, batches: &[ListedBatch]) -> impl Iterator<Item = Result<Rows>> {
-        self.copies.iter().zip(batches).map(|(copy, ListedBatch { entry, original })| {
+        let Columns { schema, spec, dropped, .. } = &*self.columns;
+        self.copies.iter().zip(batches).map(move |(copy, ListedBatch { entry, original })| {
             if original.is_removed() {
-                let rows = RecordBatch::new_empty(self.schema.clone());
+                let rows = RecordBatch::new_empty(schema.clone());
                 return Ok(Rows {
                     counting: Placed { rows, positions: Vec::new() },
                     superseded: None,
                     are_blanked: false,
+                    unfilled: None,
                 });
             }
             let lacking = || Error::unavailable(format!("it lacks batch {}", entry.batch));
             let Placed { rows, positions } =
                 self.decoder.rows(entry, copy.as_ref().ok_or_else(lacking)?)?;
             let mask = self.keyed.as_ref().map(|it| it.superseded(entry, &rows)).transpose()?;
-            let stored = rows.project(&Vec::from_iter(0..self.spec.columns.len()));
-            let mut stored = stored.map_err(|_| Error::met_a_bug())?;
-            let is_filled =
-                self.spec.needs_fill(&stored) && self.last_rewrite <= Some(entry.snapshot);
-            if is_filled {
-                stored = (self.fills.0)(&self.spec, &stored, Misfit::IsNull)?;
-            }
-            let (mut columns, mut are_blanked) = (stored.columns().to_vec(), is_filled);
-            for &(at, since) in &self.dropped {
-                // A restored part does not show whether it has been blanked before.
-                are_blanked |= entry.part.is_some() && entry.snapshot < since;
-                if Some(at) != self.spec.stamp_column() {
-                    are_blanked |= columns[at].null_count() < rows.num_rows();
-                    columns[at] = new_null_array(columns[at].data_type(), rows.num_rows());
-                }
-            }
-            if is_filled {
-                self.spec.stamp(&mut columns);
-            }
-            let rows = RecordBatch::try_new(self.schema.clone(), columns);
-            let all = Placed { rows: rows.map_err(|_| Error::met_a_bug())?, positions };
-            Ok(match mask {
-                None => Rows { counting: all, superseded: None, are_blanked },
-                Some(mask) => Rows {
-                    counting: all.only(!&mask)?,
-                    superseded: Some(all.only(mask)?),
-                    are_blanked,
-                },
-            })
+            let stored = rows.project(&Vec::from_iter(0..spec.columns.len()));
+            let stored = stored.map_err(|_| Error::met_a_bug())?;
+            let is_filled = spec.needs_fill(&stored) && self.last_rewrite <= Some(entry.snapshot);
+            // A restored part does not show whether it has been blanked before.
+            let are_blanked = is_filled
+                || entry.part.is_some() && dropped.iter().any(|&(_, since)| entry.snapshot < since)
+                || self.columns.blanks().any(|at| stored.column(at).null_count() < rows.num_rows());
+            let unfilled = is_filled.then(|| self.columns.clone());
+            let rows =
+                if is_filled { stored } else { self.columns.blanked(stored.columns().to_vec())? };
+            let all = Placed { rows, positions };
+            let (counting, superseded) = match mask {
+                None => (all, None),
+                Some(mask) => (all.only(!&mask)?, Some(all.only(mask)?)),
+            };
+            Ok(Rows { counting, superseded, are_blanked, unfilled })
         })
     }
 }
@@ -331,7 +357,9 @@ impl Files {
     /// Adds the next batch.
     fn add(&mut self, task: &WritePart, rows: &Rows) -> Result<()> {
         let ListedBatch { entry, original } = &task.batches[self.remains.len()];
-        self.remains.push(task.remains(self.remains.len(), rows));
+        let mut writers = [&mut self.counting, &mut self.superseded];
+        let write = |nth: usize, slice: &RecordBatch| writers[nth].write(slice);
+        self.remains.push(task.remains(self.remains.len(), rows, write)?);
         // A batch outlasts its rows if a statement has rewritten them, or a restore has kept its identity.
         let ends_with_its_rows = entry.zone_map.times.map(|it| it.last) == task.last_time(rows);
         let has_all_rows = !original.is_removed() && rows.count() == entry.rows as usize;
@@ -355,11 +383,12 @@ impl Files {
             }
         };
         if let Some(superseded) = rows.superseded.as_ref().filter(|it| !it.positions.is_empty()) {
-            self.superseded.add(record(superseded, None), &superseded.rows)?;
+            self.superseded.end_batch(record(superseded, None));
         }
         let removed_rows = NonZeroUsize::new((entry.rows as usize).saturating_sub(rows.count()));
         let removed_rows = removed_rows.filter(|_| task.table.is_keyed());
-        self.counting.add(record(&rows.counting, removed_rows), &rows.counting.rows)
+        self.counting.end_batch(record(&rows.counting, removed_rows));
+        Ok(())
     }
 
     /// The part, and the contents of each of its files.
@@ -409,20 +438,31 @@ impl WritePart {
         dated.filter(|&(at, since)| is_stamp(at) || since <= self.request.snapshot).collect()
     }
 
-    fn remains(&self, nth: usize, rows: &Rows) -> Remains {
+    /// `visit` is shown each slice of the rows, with 0 if they count and 1 if they are set apart.
+    fn remains(
+        &self,
+        nth: usize,
+        rows: &Rows,
+        mut visit: impl FnMut(usize, &RecordBatch) -> Result<()>,
+    ) -> Result<Remains> {
         let ListedBatch { entry, original } = &self.batches[nth];
         let has_lost_rows = !original.is_removed() && rows.count() != entry.rows as usize;
-        let digest = |it: &Placed| {
-            (has_lost_rows || rows.are_blanked)
-                .then(|| tallyfold_codec::digest(&self.table.stored_form(it.rows.clone())))
-        };
-        if rows.superseded.is_none() {
-            return digest(&rows.counting);
+        let mut all = Vec::new();
+        for (nth, some) in rows.all().enumerate() {
+            let mut digests = Vec::new();
+            for slice in rows.slices(some) {
+                let slice = slice?;
+                visit(nth, &slice)?;
+                if has_lost_rows || rows.are_blanked {
+                    digests.push(tallyfold_codec::digest(&self.table.stored_form(slice)));
+                }
+            }
+            all.push((
+                digests.into_iter().reduce(|some, next| digest_of(&(some, next))),
+                &some.positions,
+            ));
         }
-        let both = Vec::from_iter(rows.all().map(|it| (digest(it), &it.positions)));
-        Some(Digest(
-            xxh3_128(&postcard::to_stdvec(&both).expect("they are plain data")).to_le_bytes(),
-        ))
+        Ok(if rows.superseded.is_none() { all[0].0 } else { Some(digest_of(&all)) })
     }
 
     fn last_time(&self, rows: &Rows) -> Option<i64> {
@@ -458,4 +498,8 @@ impl WritePart {
         let contents = Vec::from_iter(listed.zip(remains));
         xxh3_64(&postcard::to_stdvec(&contents).expect("they are plain data"))
     }
+}
+
+fn digest_of(values: &impl Serialize) -> Digest {
+    Digest(xxh3_128(&postcard::to_stdvec(values).expect("they are plain data")).to_le_bytes())
 }

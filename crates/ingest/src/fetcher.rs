@@ -17,7 +17,7 @@ use tallyfold_net::Net;
 use tallyfold_store::{BatchCopy, CompilePredicate, Erasure, undeleted};
 
 use crate::{
-    FillEvaluator, Permit, Placed, PredicateCompiler, compiler_for,
+    FillEvaluator, Permit, Placed, PredicateCompiler, Slices, compiler_for,
     copies::{Fetch, verified_rows},
 };
 
@@ -69,10 +69,11 @@ impl Fetcher {
         at: Option<Snapshot>,
         permit: &mut Permit<'_>,
     ) -> Result<RecordBatch> {
-        self.fetch_part(table, batch, None, at, permit).await
+        let slices = self.fetch_part(table, batch, None, at, permit).await?;
+        self.host.bulk(move || slices.joined()).await
     }
 
-    /// The same, of only the rows that lie in one partition if that is given.
+    /// The same in slices, and of only the rows that lie in one partition if that is given.
     pub async fn fetch_part(
         &self,
         table: &str,
@@ -80,7 +81,7 @@ impl Fetcher {
         only: Option<PartitionId>,
         at: Option<Snapshot>,
         permit: &mut Permit<'_>,
-    ) -> Result<RecordBatch> {
+    ) -> Result<Slices> {
         let discarded = || {
             let table = self.ledger.catalog().table(table).ok()?.clone();
             Some((table.watermarks(), self.ledger.removals(table.id).erasing()))
@@ -103,7 +104,7 @@ impl Fetcher {
         only: Option<PartitionId>,
         at: Option<Snapshot>,
         permit: &mut Permit<'_>,
-    ) -> Result<RecordBatch> {
+    ) -> Result<Slices> {
         let ledger = &self.ledger;
         ledger.newest().await?;
         let head = ledger.head();
@@ -151,18 +152,18 @@ impl Fetcher {
             let message = format!("rows that were removed after snapshot {at} have been erased");
             return Err(Error::new(Code::Expired, message));
         }
-        let mut rows = self.stored_rows(&table, &parts, at, &[], permit).await?;
-        let mut then = table.spec.clone();
+        let rows = self.stored_rows(&table, &parts, at, &[], permit).await?;
+        let (FillEvaluator(fill), mut then) = (self.fills.clone(), table.spec.clone());
         then.columns.truncate(table.column_names_at(at).len());
-        if then.needs_fill(&rows) {
-            let (FillEvaluator(fill), bytes) = (self.fills.clone(), rows.get_array_memory_size());
-            let filling = move || {
-                let stored = rows.project(&Vec::from_iter(0..then.columns.len()));
-                fill(&then, &stored.map_err(|_| Error::met_a_bug())?, Misfit::IsNull)
-            };
-            rows = table.spec.padded(&self.host.bulk_of(bytes, filling).await?)?;
-        }
-        only_shown(table.spec_with_types_at(at).as_ref().unwrap_or(&table.spec), &rows)
+        let shown = table.spec_with_types_at(at).unwrap_or_else(|| table.spec.clone());
+        Ok(Slices::new(rows, move |rows| {
+            if !then.needs_fill(rows) {
+                return only_shown(&shown, rows);
+            }
+            let stored = rows.project(&Vec::from_iter(0..then.columns.len()));
+            let filled = fill(&then, &stored.map_err(|_| Error::met_a_bug())?, Misfit::IsNull)?;
+            only_shown(&shown, &table.spec.padded(&filled)?)
+        }))
     }
 
     /// The rows that a snapshot has of a batch's parts, in their order and with the dropped columns too. It

@@ -26,6 +26,7 @@ mod permits;
 pub mod positions;
 mod relay;
 mod replica;
+mod slices;
 mod table_tasks;
 
 use std::{sync::Arc, time::Duration};
@@ -54,6 +55,7 @@ pub use permits::{Permit, Permits};
 pub use positions::Placed;
 pub use relay::Relay;
 pub use replica::Replica;
+pub use slices::Slices;
 
 /// Turns the predicate of a `DELETE` into its conjuncts, which takes knowing SQL.
 pub type PredicateCompiler =

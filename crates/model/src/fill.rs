@@ -43,7 +43,7 @@ pub struct Fill {
 }
 
 /// What becomes of a row on which a fill fails. `ALTER TABLE` has proved that no row which counts is one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Misfit {
     /// It is an error.
     Fails,

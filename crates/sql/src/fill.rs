@@ -5,23 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use arrow::{
-    array::{ArrayRef, RecordBatch, new_null_array},
-    compute::concat,
-    datatypes::DataType,
-};
+use arrow::{array::RecordBatch, datatypes::DataType};
 use datafusion::{
     common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     error::Result,
     logical_expr::{Case, Expr, LogicalPlan, ident, lit},
     sql::sqlparser::ast,
 };
-use tallyfold_model::{
-    self as model, Code, Column, Error, Fill, Misfit, TableSpec, time::SessionZone,
-};
+use tallyfold_model::{self as model, Column, Error, Fill, Misfit, TableSpec, time::SessionZone};
 
 use crate::{
-    Clock, Planner, Program,
+    Clock, Planner,
     declare::rules::{catalog_of, columns_in, type_in_casts, visit_columns},
     error::{carry, unsupported},
     error_of, full_name,
@@ -261,22 +255,8 @@ impl Planner {
         })?;
         let mut columns = rows.columns().to_vec();
         for ((at, _), program) in table.fills().zip(programs.iter()) {
-            columns[at] = evaluated(program, rows, misfit)?;
+            columns[at] = program.evaluate_with(rows, misfit)?.remove(0);
         }
         RecordBatch::try_new(rows.schema(), columns).map_err(|error| error_of(error.into()))
     }
-}
-
-fn evaluated(program: &Program, rows: &RecordBatch, misfit: Misfit) -> model::Result<ArrayRef> {
-    let (count, half) = (rows.num_rows(), rows.num_rows() / 2);
-    match program.evaluate(rows) {
-        Err(Error { code: Code::BadValue | Code::Overflow, .. }) if misfit == Misfit::IsNull => {}
-        outcome => return outcome.map(|mut columns| columns.remove(0)),
-    }
-    if half == 0 {
-        return Ok(new_null_array(&program.types[0], count));
-    }
-    let front = evaluated(program, &rows.slice(0, half), misfit)?;
-    let back = evaluated(program, &rows.slice(half, count - half), misfit)?;
-    concat(&[&front, &back]).map_err(|error| error_of(error.into()))
 }

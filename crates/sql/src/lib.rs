@@ -57,6 +57,7 @@ mod listed;
 mod lists;
 mod lookup;
 mod memory_pool;
+mod misfits;
 mod names;
 mod parameterized;
 mod parameters;

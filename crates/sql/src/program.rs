@@ -17,7 +17,7 @@ use datafusion::{
     physical_expr::PhysicalExpr,
 };
 use tallyfold_host::job;
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Code, Error, Misfit, Result};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
     cost::Cost,
     error_of,
     lookup::{MOST_TAKEN_BYTES, Probes},
+    misfits::values_or_nulls,
     size::{batch_bytes, is_fixed, total_bytes, widest_bytes},
     typing, wire,
 };
@@ -66,9 +67,21 @@ impl Compiled {
     }
 
     pub(crate) fn evaluate(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        let evaluate =
-            |expr: &Arc<dyn PhysicalExpr>| expr.evaluate(rows)?.into_array(rows.num_rows());
-        self.0.iter().map(|expr| evaluate(expr).map_err(error_of)).collect()
+        self.evaluate_with(rows, Misfit::Fails)
+    }
+
+    pub(crate) fn evaluate_with(
+        &self,
+        rows: &RecordBatch,
+        misfit: Misfit,
+    ) -> Result<Vec<ArrayRef>> {
+        let evaluate = |expr: &Arc<dyn PhysicalExpr>| match misfit {
+            Misfit::Fails => {
+                expr.evaluate(rows).and_then(|it| it.into_array(rows.num_rows())).map_err(error_of)
+            }
+            Misfit::IsNull => values_or_nulls(expr, rows),
+        };
+        self.0.iter().map(evaluate).collect()
     }
 }
 
@@ -102,9 +115,18 @@ impl Program {
 
     /// A column for each expression. It may block, and fails soon after its [`job`] is abandoned.
     pub fn evaluate(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        self.evaluate_with(rows, Misfit::Fails)
+    }
+
+    /// The same with a choice of what becomes of a row on which an expression fails.
+    pub(crate) fn evaluate_with(
+        &self,
+        rows: &RecordBatch,
+        misfit: Misfit,
+    ) -> Result<Vec<ArrayRef>> {
         let joined = match self.probes.as_ref().map(|probes| probes.joined(rows)).transpose() {
             Err(why) if why.code == Code::TooLarge && rows.num_rows() > 1 => {
-                return self.in_halves(rows, why);
+                return self.in_halves(rows, misfit, why);
             }
             joined => joined?,
         };
@@ -112,21 +134,29 @@ impl Program {
         match (&self.compiled, self.cost, &self.sandboxes) {
             (Some(compiled), _, _) if self.only_picks => compiled.evaluate(rows),
             (Some(compiled), Some(cost), _) if is_affordable(cost, rows) => {
-                in_slices(compiled, cost, rows)
+                in_slices(compiled, cost, rows, misfit)
             }
             (_, _, Some((sandboxed, runtime))) => {
                 let exprs = wire::encode_expressions(&self.exprs, &self.schema)?;
-                job::wait_for(runtime, sandboxed.evaluate(exprs, rows)).ok_or_else(abandoned)?
+                job::wait_for(runtime, sandboxed.evaluate(exprs, rows, misfit))
+                    .ok_or_else(abandoned)?
             }
-            (compiled, _, None) => compiled.as_ref().expect("it has no sandbox").evaluate(rows),
+            (compiled, _, None) => {
+                compiled.as_ref().expect("it has no sandbox").evaluate_with(rows, misfit)
+            }
         }
     }
 
     /// What the rows look up is too large to have at once, but what is computed from it may not be.
-    fn in_halves(&self, rows: &RecordBatch, too_large: Error) -> Result<Vec<ArrayRef>> {
+    fn in_halves(
+        &self,
+        rows: &RecordBatch,
+        misfit: Misfit,
+        too_large: Error,
+    ) -> Result<Vec<ArrayRef>> {
         let half = rows.num_rows() / 2;
-        let front = self.evaluate(&rows.slice(0, half))?;
-        let back = self.evaluate(&rows.slice(half, rows.num_rows() - half))?;
+        let front = self.evaluate_with(&rows.slice(0, half), misfit)?;
+        let back = self.evaluate_with(&rows.slice(half, rows.num_rows() - half), misfit)?;
         if front.iter().chain(&back).map(|it| total_bytes(it)).sum::<usize>() > MOST_TAKEN_BYTES {
             return Err(too_large);
         }
@@ -166,7 +196,12 @@ pub(crate) fn text_bytes(rows: &RecordBatch, measure: fn(&dyn Array) -> usize) -
     varying.map(|column| measure(column)).sum()
 }
 
-fn in_slices(compiled: &Compiled, cost: Cost, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+fn in_slices(
+    compiled: &Compiled,
+    cost: Cost,
+    rows: &RecordBatch,
+    misfit: Misfit,
+) -> Result<Vec<ArrayRef>> {
     let mut results = Vec::new();
     let mut waiting = vec![rows.clone()];
     while let Some(slice) = waiting.pop() {
@@ -179,7 +214,7 @@ fn in_slices(compiled: &Compiled, cost: Cost, rows: &RecordBatch) -> Result<Vec<
             waiting.push(slice.slice(count / 2, count - count / 2));
             waiting.push(slice.slice(0, count / 2));
         } else {
-            results.push(compiled.evaluate(&slice)?);
+            results.push(compiled.evaluate_with(&slice, misfit)?);
         }
     }
     if results.len() == 1 {

@@ -146,7 +146,8 @@ impl Story {
 
     async fn fetch(&self, batch: &BatchId, part: Option<PartitionId>) -> Result<Rows> {
         let permit = &mut Permit::default();
-        let rows = self.cluster.fetcher(1).fetch_part("t", batch, part, None, permit).await?;
+        let rows =
+            self.cluster.fetcher(1).fetch_part("t", batch, part, None, permit).await?.joined()?;
         let meters = rows.column(0).as_primitive::<Int64Type>().values().iter();
         let times = rows.column(1).as_primitive::<TimestampMicrosecondType>().values();
         Ok(meters.zip(times).map(|(&meter, time)| (meter, (time - self.start) / SECOND)).collect())
@@ -345,7 +346,7 @@ async fn a_resent_part_is_refused_if_it_lacks_the_value_of_a_later_column() {
         if !is_tightened {
             let (fetcher, permit) = (story.cluster.fetcher(1), &mut Permit::default());
             let part = fetcher.fetch_part("t", &batch, Some(lost), None, permit).await.unwrap();
-            assert_eq!(part.column(2).null_count(), 3);
+            assert_eq!(part.joined().unwrap().column(2).null_count(), 3);
         }
     }
 }

@@ -206,7 +206,7 @@ async fn in_part() -> Result<()> {
         for &partition in &lit {
             let (fetcher, permit) = (&cluster.nth_front(0).fetcher, &mut Default::default());
             let part = fetcher.fetch_part("t", &batch, Some(partition), then, permit).await;
-            parts.push(part.map(|it| it.num_rows()));
+            parts.push(part.and_then(|it| Ok(it.joined()?.num_rows())));
         }
         [answered, parts.into_iter().sum()].map(|it| it.map_err(|error| error.code))
     };

@@ -116,6 +116,7 @@ pub(super) enum Request {
     Evaluate {
         exprs: Bytes,
         rows: Bytes,
+        misfit: tallyfold_model::Misfit,
     },
 }
 

@@ -286,9 +286,15 @@ impl Sandboxed {
     }
 
     /// A column for each of the encoded expressions.
-    pub(crate) async fn evaluate(&self, exprs: Bytes, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+    pub(crate) async fn evaluate(
+        &self,
+        exprs: Bytes,
+        rows: &RecordBatch,
+        misfit: tallyfold_model::Misfit,
+    ) -> Result<Vec<ArrayRef>> {
         let mut sandbox = self.pool.lease(None).await?;
-        let request = Request::Evaluate { exprs, rows: messages::write_batch(rows)?.into() };
+        let request =
+            Request::Evaluate { exprs, rows: messages::write_batch(rows)?.into(), misfit };
         let (_, results) = call(&mut sandbox, &request).await?;
         Ok(messages::read_batch(results)?.columns().to_vec())
     }

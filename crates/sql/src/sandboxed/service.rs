@@ -16,7 +16,7 @@ use arrow::{
 use bytes::Bytes;
 use datafusion::common::DFSchema;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use tallyfold_model::{Catalog, Code, Error, Result};
+use tallyfold_model::{Catalog, Code, Error, Misfit, Result};
 use tallyfold_sandbox::Service;
 
 use super::{
@@ -137,7 +137,9 @@ impl SqlService {
             Request::Resume(piece) => {
                 return self.advance(cursor.ok_or_else(Error::met_a_bug)?, piece).await;
             }
-            Request::Evaluate { exprs, rows } => return self.evaluate(exprs, &read_batch(rows)?),
+            Request::Evaluate { exprs, rows, misfit } => {
+                return self.evaluate(exprs, &read_batch(rows)?, misfit);
+            }
         };
         Ok((reply, Vec::new()))
     }
@@ -311,7 +313,7 @@ impl SqlService {
         Ok((Reply::Rows(next), rows))
     }
 
-    fn evaluate(&mut self, exprs: Bytes, rows: &RecordBatch) -> Result<Answer> {
+    fn evaluate(&mut self, exprs: Bytes, rows: &RecordBatch, misfit: Misfit) -> Result<Answer> {
         let schema = rows.schema();
         let compiled = match self.compiled.take() {
             Some((last, last_schema, compiled)) if last == exprs && last_schema == schema => {
@@ -322,7 +324,7 @@ impl SqlService {
                 &DFSchema::try_from(schema.clone()).map_err(error_of)?,
             )?,
         };
-        let results = batch_of(compiled.evaluate(rows)?, rows.num_rows())?;
+        let results = batch_of(compiled.evaluate_with(rows, misfit)?, rows.num_rows())?;
         self.compiled = Some((exprs, schema, compiled));
         Ok((Reply::Done, write_batch(&results)?))
     }

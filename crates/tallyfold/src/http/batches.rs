@@ -227,6 +227,6 @@ pub async fn fetch(
     let host = app.node.host().clone();
     Ok(match text(&headers, header::ACCEPT).contains("text/csv") {
         true => body::respond("text/csv", fetched.csv(host)).await?,
-        false => body::respond(body::ARROW, fetched.arrow(host)?).await?,
+        false => body::respond(body::ARROW, fetched.arrow(host)).await?,
     })
 }

@@ -12,7 +12,7 @@ use arrow::{
 use bytes::Bytes;
 use futures::{Stream, stream};
 use tallyfold_host::{Budget, Host, Reservation, limit_of_a_use};
-use tallyfold_ingest::{Permit, Permits};
+use tallyfold_ingest::{Permit, Permits, Slices};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_sql::batch_bytes;
 use tokio::time::timeout;
@@ -21,7 +21,6 @@ use tokio::time::timeout;
 const MEMORY_FOR_A_PERMIT_BYTES: usize = 512 << 20;
 /// Long enough for clients that read at an ordinary pace to make space.
 const PATIENCE: Duration = Duration::from_secs(3);
-const SLICE_BYTES: usize = 256 << 10;
 /// A connection may buffer as much anyway.
 const FREE_BYTES: usize = 64 << 10;
 
@@ -31,7 +30,7 @@ pub struct Fetches {
 }
 
 pub struct Fetched {
-    rows: RecordBatch,
+    slices: Slices,
     _charge: Reservation,
 }
 
@@ -47,32 +46,40 @@ impl Fetches {
 
     /// Trades the permit in which rows were fetched for space. A batch that is larger than the budget
     /// is given all of it.
-    pub async fn hold(&self, rows: RecordBatch, _permit: Permit<'_>) -> Result<Fetched> {
-        let bytes = batch_bytes(&rows).saturating_sub(FREE_BYTES);
+    pub async fn hold(&self, slices: Slices, _permit: Permit<'_>) -> Result<Fetched> {
+        let bytes = slices.rest().map_or(0, batch_bytes).saturating_sub(FREE_BYTES);
         let full = |_| Error::new(Code::Overloaded, "this gateway is sending too many batches");
         let charge = timeout(PATIENCE, self.budget.reserve(bytes)).await.map_err(full)?;
-        Ok(Fetched { rows, _charge: charge })
+        Ok(Fetched { slices, _charge: charge })
     }
 }
 
 impl Fetched {
-    pub fn arrow(self, host: Host) -> Result<impl Stream<Item = Result<Bytes>>> {
-        let mut writer = StreamWriter::try_new(Vec::new(), self.rows.schema_ref()).map_err(bug)?;
-        Ok(self.written(host, move |rows, is_last| {
+    pub fn arrow(self, host: Host) -> impl Stream<Item = Result<Bytes>> {
+        let mut stream = None;
+        self.written(host, move |rows, is_last| {
+            let writer = match &mut stream {
+                Some(writer) => writer,
+                None => stream.insert(StreamWriter::try_new(Vec::new(), rows.schema_ref())?),
+            };
             writer.write(rows)?;
             if is_last {
                 writer.finish()?;
             }
             Ok(std::mem::take(writer.get_mut()))
-        }))
+        })
     }
 
     /// Arrow's own CSV writer cannot tell NULL from empty text. Here text is always quoted, so the
     /// result can be saved again as the same rows.
     pub fn csv(self, host: Host) -> impl Stream<Item = Result<Bytes>> {
-        let names = self.rows.schema_ref().fields().iter().map(|field| quoted(field.name()));
-        let mut header = names.collect::<Vec<_>>().join(",") + "\n";
-        self.written(host, move |rows, _| csv_lines(rows, std::mem::take(&mut header)))
+        let mut is_first = true;
+        self.written(host, move |rows, _| {
+            let names = rows.schema_ref().fields().iter().map(|field| quoted(field.name()));
+            let header =
+                std::mem::take(&mut is_first).then(|| Vec::from_iter(names).join(",") + "\n");
+            csv_lines(rows, header.unwrap_or_default())
+        })
     }
 
     /// `write` is given each slice, and whether it is the last.
@@ -81,18 +88,17 @@ impl Fetched {
         host: Host,
         write: impl FnMut(&RecordBatch, bool) -> Result<Vec<u8>, ArrowError> + Send + 'static,
     ) -> impl Stream<Item = Result<Bytes>> {
-        let count = self.rows.num_rows();
-        let most = count.div_ceil(batch_bytes(&self.rows) / SLICE_BYTES + 1);
-        stream::try_unfold(Some((self, write, 0)), move |state| {
+        stream::try_unfold(Some((self, write)), move |state| {
             let host = host.clone();
             async move {
-                let Some((fetched, mut write, start)) = state else { return Ok(None) };
-                let end = count.min(start + most);
+                let Some((mut fetched, mut write)) = state else { return Ok(None) };
                 let writing = move || {
-                    let bytes = write(&fetched.rows.slice(start, end - start), end == count)?;
-                    Ok(Some((bytes.into(), (end < count).then_some((fetched, write, end)))))
+                    let Some(rows) = fetched.slices.next().transpose()? else { return Ok(None) };
+                    let is_last = fetched.slices.rest().is_none();
+                    let bytes = write(&rows, is_last).map_err(bug)?;
+                    Ok(Some((bytes.into(), (!is_last).then_some((fetched, write)))))
                 };
-                host.compute(writing).await.map_err(bug)
+                host.compute(writing).await
             }
         })
     }
