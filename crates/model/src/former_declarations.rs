@@ -77,3 +77,66 @@ impl Table {
         self.spec.stamp_column().and_then(|at| defaults.get(&at)?.parse().ok()).unwrap_or(0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Alteration, Column, ColumnDefault, ColumnType, Fill, Fills, TableId};
+
+    fn column(name: String) -> Column {
+        Column { name, column_type: ColumnType::Int, nullable: true }
+    }
+
+    /// Adds a filled column with a default. If there is a column of that name, this takes its place.
+    fn fill(table: &mut Table, name: String) {
+        let (mut spec, at) = (table.spec.clone(), table.spec.columns.len());
+        if let Some(old) = spec.columns.iter().position(|it| it.name == name) {
+            spec.columns[old].name = spec.hidden_name(old);
+            spec.change_rules(old, |it| (it.default, it.is_dropped) = (None, true));
+        }
+        spec.columns.push(column(name));
+        let stamp_column =
+            spec.stamp_column().unwrap_or_else(|| spec.add_hidden_column(ColumnType::Int));
+        let declared = Arc::make_mut(&mut spec.declared);
+        declared.former_defaults.push(declared.constant_defaults());
+        declared.tightenings += 1;
+        let fills =
+            declared.fills.get_or_insert(Fills { stamp_column, by_column: BTreeMap::new() });
+        fills.by_column.insert(at, Fill { value: "7".into(), now_micros: 0, zone: "UTC".into() });
+        for (at, default) in [(at, 7), (stamp_column, spec.present_stamp())] {
+            spec.change_rules(at, |it| {
+                it.default = Some(ColumnDefault::Constant(default.to_string()))
+            });
+        }
+        let now = Snapshot(2 + table.history.alterations.len() as u64);
+        table
+            .history
+            .alterations
+            .push(Alteration::between(&table.spec, &spec, now, table.watermark).into());
+        table.spec = spec;
+    }
+
+    #[test]
+    fn each_reading_that_a_table_has_had_is_among_a_few_for_each_alteration() {
+        let orders: [fn(usize) -> usize; 2] = [|step| step / 2, |step| step % 30];
+        for column_of in orders {
+            let spec = TableSpec::plain("t", vec![column("k".into())]);
+            let (mut table, mut past) = (Table::new(TableId(1), Snapshot(1), spec), Vec::new());
+            for step in 0..60 {
+                past.push(table.spec.clone());
+                fill(&mut table, format!("c{}", column_of(step)));
+            }
+            for (saved_at, then) in (1..).map(Snapshot).zip(&past) {
+                for since in [Snapshot::EMPTY, saved_at] {
+                    let all = Vec::from_iter(table.former_declarations(since));
+                    assert!(all.len() <= 4 * past.len(), "{}", all.len());
+                    assert!(all.iter().all(|it| it.declared.former_defaults.is_empty()));
+                    assert!(all.iter().any(|it| {
+                        it.columns.starts_with(&then.columns)
+                            && it.declared.constant_defaults() == then.declared.constant_defaults()
+                    }));
+                }
+            }
+        }
+    }
+}

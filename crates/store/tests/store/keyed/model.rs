@@ -50,6 +50,8 @@ pub struct Model {
     /// In the ledger's order, without those that were given up.
     pub batches: Vec<Saved>,
     pub removals: Removals,
+    /// What follows the name of each meter that is saved.
+    pub name_suffix: String,
     /// Each deletion that was ever made, with the meter that it took unless it took all.
     deletions: Vec<(Arc<Deletion>, Option<i64>)>,
     serials: u64,
@@ -78,7 +80,7 @@ impl Model {
         };
         let table = Table::new(SHARD.table, Snapshot::EMPTY, spec);
         let (newest, batches, removals, deletions, serials) = Default::default();
-        Self { table, newest, batches, removals, deletions, serials }
+        Self { table, newest, batches, removals, name_suffix: String::new(), deletions, serials }
     }
 
     /// Makes the time column one of dates. The rows' times must then be midnights.
@@ -108,7 +110,7 @@ impl Model {
         let mut columns = vec![
             numbers(|row| Some(row.meter)),
             Arc::new(StringArray::from_iter_values(
-                rows.iter().map(|row| format!("m{}", row.meter)),
+                rows.iter().map(|row| format!("m{}{}", row.meter, self.name_suffix)),
             )),
             Arc::new(TimestampMicrosecondArray::from_iter_values(rows.iter().map(|row| row.time))),
             numbers(|row| row.version),

@@ -98,6 +98,29 @@ async fn a_scan_makes_no_block_of_batches_with_very_many_columns() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_scan_makes_no_block_of_batches_that_repeat_a_long_text() {
+    for (name_bytes, makes_blocks) in [(100, true), (1000, false)] {
+        let config = StoreConfig { quiet_segment_bytes: u64::MAX, ..StoreConfig::default() };
+        let replica = Replica::start(MemoryMachine::new(0), config).await;
+        let model = &mut Model::new(&[METER, TIME], None);
+        model.name_suffix = "x".repeat(name_bytes);
+        for meter in 0..120 {
+            let row =
+                |time| Row { value: meter * 2000 + time, meter, time, version: None, district: 0 };
+            model.newest.0 += 1;
+            replica.put(model.save(0, (0..METERS_EACH).map(row).collect())).await;
+            replica.feed(model);
+        }
+        for _ in 0..9 {
+            totals(scan(model, &replica, Vec::new()).await, false).unwrap();
+        }
+        let morsels = scan(model, &replica, Vec::new()).await;
+        let mut tiles = std::iter::from_fn(|| morsels.next_tile().unwrap());
+        assert_eq!(tiles.any(|tile| tile.rows() != METERS_EACH as usize), makes_blocks);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn segments_are_merged_once_scans_have_paid_for_that_and_not_for_lookups() {
     let config = StoreConfig { block_rows: 4000, segment_batches: 32, merge_fan_in: 16, ..tiny() };
     let (model, replica) = corrected(900, 64, config).await;
