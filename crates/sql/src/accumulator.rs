@@ -22,7 +22,7 @@ use crate::error::carry;
 pub(crate) struct Summarised {
     statistic: Statistic,
     input: DataType,
-    state: States,
+    pub(crate) state: States,
 }
 
 impl Summarised {
@@ -30,11 +30,6 @@ impl Summarised {
         let mut state = States::new(statistic.kind(), input).map_err(carry)?;
         state.resize(1);
         Ok(Self { statistic: statistic.clone(), input: input.clone(), state })
-    }
-
-    /// Takes in all that another of the same statistic has seen.
-    pub(crate) fn absorb(&mut self, other: &Self) -> Result<()> {
-        self.state.merge(&other.state, &[(0, 0)]).map_err(carry)
     }
 
     pub(crate) fn sliding(self) -> Sliding {
@@ -77,7 +72,7 @@ impl Accumulator for Summarised {
 pub(crate) struct Grouped {
     statistic: Statistic,
     input: DataType,
-    states: States,
+    pub(crate) states: States,
 }
 
 impl Grouped {
@@ -86,9 +81,15 @@ impl Grouped {
         Ok(Self { statistic: statistic.clone(), input: input.clone(), states })
     }
 
+    /// One of the same statistic without any group.
+    pub(crate) fn emptied(&self) -> Result<Self> {
+        Self::new(&self.statistic, &self.input)
+    }
+
     /// A statistic of the first groups, which it then forgets.
     fn emit(&mut self, statistic: &Statistic, emit_to: EmitTo) -> Result<ArrayRef> {
-        let all = mem::replace(&mut self.states, Self::new(&self.statistic, &self.input)?.states);
+        let empty = self.emptied()?.states;
+        let all = mem::replace(&mut self.states, empty);
         let count = if let EmitTo::First(count) = emit_to { count } else { all.len() };
         self.states.resize(all.len() - count);
         self.states.merge(&all, &Vec::from_iter((count..all.len()).zip(0..))).map_err(carry)?;
@@ -141,7 +142,7 @@ impl GroupsAccumulator for Grouped {
         values: &[ArrayRef],
         wanted: Option<&BooleanArray>,
     ) -> Result<Vec<ArrayRef>> {
-        let (mut each, rows) = (Self::new(&self.statistic, &self.input)?, values[0].len());
+        let (mut each, rows) = (self.emptied()?, values[0].len());
         each.update_batch(values, &Vec::from_iter(0..rows), wanted, rows)?;
         each.state(EmitTo::All)
     }
