@@ -112,7 +112,7 @@ pub use bindings::FormerColumns;
 pub use clock::Clock;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
 pub use ddl::LONGEST_NAME_BYTES;
-pub use declare::columns::{FIRST_FLAW, flaw_probes};
+pub use declare::columns::{FIRST_FLAW, ONLY_PLANNED, flaw_probes};
 pub use declare::rules::timed_defaults;
 pub use error::error_of;
 pub use formula::Formula;

@@ -218,8 +218,10 @@ impl Front {
                     // A new declaration must hold for the rows of the present.
                     altered = Some((alter.id, alter.spec.clone()));
                     binding.at = ReadAt::present(request.pinned);
+                    let reads_rows =
+                        then.iter().any(|sql| !sql.starts_with(tallyfold_sql::ONLY_PLANNED));
                     if let Some(table) =
-                        binding.committed.tables.get(&alter.id).filter(|_| !then.is_empty())
+                        binding.committed.tables.get(&alter.id).filter(|_| reads_rows)
                     {
                         writes.guard_rows(
                             table,
@@ -240,6 +242,10 @@ impl Front {
         }
         for sql in parts {
             let part = self.within(writes, request.part(sql));
+            if part.sql.starts_with(tallyfold_sql::ONLY_PLANNED) {
+                drop(before(deadline, binding.run(&part, Overlay::default())).await?);
+                continue;
+            }
             let mut order;
             (*answer, order) = before(deadline, binding.run(&part, Overlay::default())).await?;
             before(deadline, require_no_flaw(answer)).await?;

@@ -41,6 +41,8 @@ pub(crate) const CONSTRAINTS: &str = "the only constraints are PRIMARY KEY, NOT 
 
 /// How the query for a row that breaks a new constraint ends. Without that, it gives every such row.
 pub const FIRST_FLAW: &str = " LIMIT 1";
+/// How a probe begins that only shows that a long fill can be planned. It reads no row, and proves nothing of any.
+pub const ONLY_PLANNED: &str = "EXPLAIN ";
 
 /// A declaration while a statement changes it.
 pub(crate) struct Draft {
@@ -263,7 +265,9 @@ impl Draft {
                 // No row passes, but each has its value computed.
                 let name = quoted_name(&spec.columns[at].name);
                 let computes = format!("({name} IS NULL) = ({name} IS NOT NULL)");
-                probes.push(flaw_probe(&spec, ("".into(), computes, false)));
+                let probe = flaw_probe(&spec, ("".into(), computes, false));
+                let prefix = if unproven_fills.contains(&at) { "" } else { ONLY_PLANNED };
+                probes.push(format!("{prefix}{probe}"));
             }
         }
         let reads_a_fill = |check: &str| {
