@@ -113,6 +113,7 @@ pub(crate) fn assemble(table: &TableSpec, pieces: &[Piece]) -> Result<(BatchReco
         within: is_partial.then_some((*position, part)),
         removed_rows: NonZeroUsize::new(removed_rows.sum()),
         has_all_rows: false,
+        unfill: None,
     };
     Ok((record, Placed::merged(&table.arrow_schema(), placed)?))
 }

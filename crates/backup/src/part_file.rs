@@ -2,17 +2,17 @@
 //!
 //! Each batch's rows follow those of the one before, in the order in which they were sent.
 
-use std::{num::NonZeroUsize, ops::Range, vec};
+use std::{num::NonZeroUsize, ops::Range, sync::Arc, vec};
 
 use arrow::{
-    array::{AsArray, RecordBatch},
-    compute::concat_batches,
-    datatypes::{Schema, SchemaRef},
+    array::{AsArray, Int32Array, RecordBatch, new_null_array},
+    compute::{concat_batches, max},
+    datatypes::{Int32Type, Schema, SchemaRef},
 };
 use bytes::Bytes;
 use parquet::{
     arrow::{
-        ArrowWriter,
+        ArrowWriter, ProjectionMask,
         arrow_reader::{
             ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
         },
@@ -55,6 +55,35 @@ pub struct BatchRecord {
     /// up, such as a dropped column. The manifest keeps the identities of those that had lost rows before.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_all_rows: bool,
+    /// Given in the footer if fills have made it very large. Its rows are read without their values.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfill: Option<Unfill>,
+}
+
+/// Takes the values of constant fills out of a batch again. The restored table has the same fills.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unfill {
+    /// The positions of the columns that become NULL.
+    columns: Vec<usize>,
+    stamp_column: usize,
+    stamp: i32,
+}
+
+impl Unfill {
+    /// That for some stored rows. A stamp covers a table's first columns, so only the last fills can be left out.
+    pub(crate) fn of<'a>(
+        table: &TableSpec,
+        stored: impl Iterator<Item = &'a RecordBatch>,
+    ) -> Option<Self> {
+        let stamp_column = table.stamp_column()?;
+        let stamps =
+            stored.filter_map(|it| max(it.column(stamp_column).as_primitive::<Int32Type>()));
+        let written = stamps.max().unwrap_or(0) as usize;
+        let shown = table.fills().rev().filter(|&(at, _)| !table.rules(at).is_dropped);
+        let constant = shown.take_while(|&(at, fill)| written <= at && fill.is_constant());
+        let columns = Vec::from_iter(constant.map(|(at, _)| at));
+        Some(Self { stamp: *columns.last()? as i32, stamp_column, columns })
+    }
 }
 
 /// Makes a part's file in memory.
@@ -199,13 +228,33 @@ impl PartReader {
         if self.rows_taken == 0 { all } else { all.with_offset(self.rows_taken) }
     }
 
-    fn take_rows(&mut self, count: usize) -> Result<RecordBatch> {
-        let rows = match &mut self.stream {
-            Some(stream) => stream.take(count),
-            None => RowStream::new(self.rest().with_batch_size(count.max(1)))?.take(count),
+    fn take_rows(&mut self, count: usize, unfill: Option<Unfill>) -> Result<RecordBatch> {
+        let rows = match (&mut self.stream, unfill) {
+            (Some(stream), _) => stream.take(count),
+            (None, Some(unfill)) if count > 0 => self.unfilled_rows(count, &unfill),
+            (None, _) => RowStream::new(self.rest().with_batch_size(count.max(1)))?.take(count),
         };
         self.rows_taken += count;
         rows
+    }
+
+    /// The next rows, of which the filled columns are never decoded.
+    fn unfilled_rows(&self, count: usize, unfill: &Unfill) -> Result<RecordBatch> {
+        let fields = self.schema().fields();
+        let kept = (0..fields.len()).filter(|at| !unfill.columns.contains(at));
+        let mask = ProjectionMask::roots(self.metadata.parquet_schema(), kept);
+        let reader = self.rest().with_projection(mask).with_batch_size(count).build();
+        let read = reader.map_err(unreadable)?.next().transpose().map_err(unreadable)?;
+        let read = read.filter(|it| it.num_rows() == count);
+        let mut columns = read.ok_or_else(|| unreadable("it has too few rows"))?.columns().to_vec();
+        for (at, field) in fields.iter().enumerate() {
+            if unfill.columns.contains(&at) {
+                columns.insert(at, new_null_array(field.data_type(), count));
+            } else if at == unfill.stamp_column {
+                columns[at] = Arc::new(Int32Array::from_value(unfill.stamp, count));
+            }
+        }
+        RecordBatch::try_new(Schema::new(fields.clone()).into(), columns).map_err(unreadable)
     }
 }
 
@@ -213,8 +262,8 @@ impl Iterator for PartReader {
     type Item = Result<(BatchRecord, RecordBatch)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let record = self.records.next()?;
-        Some(self.take_rows(record.rows).map(|rows| (record, rows)))
+        let mut record = self.records.next()?;
+        Some(self.take_rows(record.rows, record.unfill.take()).map(|rows| (record, rows)))
     }
 }
 
@@ -250,8 +299,6 @@ fn unreadable(why: impl std::fmt::Display) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::{ArrayRef, StringArray};
 
     use super::*;
@@ -262,6 +309,10 @@ mod tests {
     }
 
     fn file_of(batches: &[RecordBatch]) -> Bytes {
+        file_with(batches, None)
+    }
+
+    fn file_with(batches: &[RecordBatch], unfill: Option<Unfill>) -> Bytes {
         let mut writer = PartWriter::new(batches[0].schema()).unwrap();
         for (seq, rows) in (0..).zip(batches) {
             let batch = BatchId { producer: "p".into(), seq };
@@ -272,6 +323,7 @@ mod tests {
                 rows: rows.num_rows(),
                 original: None,
                 within: None,
+                unfill: unfill.clone(),
             };
             writer.write(rows).unwrap();
             writer.end_batch(record);
@@ -304,6 +356,22 @@ mod tests {
                 assert_eq!(rows, batches, "{cut}");
             }
         }
+    }
+
+    #[test]
+    fn the_fills_of_a_very_large_batch_are_left_to_the_restored_table() {
+        let rows = |keys: Range<i32>, note: Option<&str>, stamp| {
+            let notes = Arc::new(StringArray::from(vec![note; keys.len()])) as ArrayRef;
+            let stamps = Arc::new(Int32Array::from_value(stamp, keys.len())) as ArrayRef;
+            let keys = Arc::new(Int32Array::from_iter_values(keys)) as ArrayRef;
+            let columns = [("k", keys, true), ("note", notes, true), ("stamp", stamps, true)];
+            RecordBatch::try_from_iter_with_nullable(columns).unwrap()
+        };
+        let batches = [0..9000, 9000..9005];
+        let unfill = Unfill { columns: vec![1], stamp_column: 2, stamp: 1 };
+        let file = file_with(&batches.clone().map(|it| rows(it, Some("long"), 2)), Some(unfill));
+        let read = PartReader::streaming_within(file, 0).unwrap().map(|it| it.unwrap().1);
+        assert!(read.eq(batches.map(|it| rows(it, None, 1))));
     }
 
     #[test]

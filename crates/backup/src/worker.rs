@@ -30,7 +30,7 @@ use crate::{
     BatchRecord, Destination, ETags, Part, PartFile, PartName, PartReader, PartReply, PartRequest,
     Position, StoredFile,
     manifest::spec_at,
-    part_file::{MOST_TEXT_BYTES, PartWriter},
+    part_file::{MOST_TEXT_BYTES, PartWriter, Unfill},
 };
 
 const PARTS_AT_ONCE: usize = 2;
@@ -347,19 +347,26 @@ struct Files {
 }
 
 impl Files {
+    fn text_bytes(&self) -> usize {
+        self.counting.text_bytes + self.superseded.text_bytes
+    }
+
     fn are_full(&self, task: &WritePart) -> bool {
         let bytes = self.counting.heap_bytes() + self.superseded.heap_bytes();
-        let text_bytes = self.counting.text_bytes + self.superseded.text_bytes;
-        let are_large = task.most_bytes <= bytes || MOST_TEXT_BYTES <= text_bytes;
+        let are_large = task.most_bytes <= bytes || MOST_TEXT_BYTES <= self.text_bytes();
         self.remains.len() == task.batches.len() || !self.remains.is_empty() && are_large
     }
 
     /// Adds the next batch.
     fn add(&mut self, task: &WritePart, rows: &Rows) -> Result<()> {
         let ListedBatch { entry, original } = &task.batches[self.remains.len()];
+        let text_bytes_before = self.text_bytes();
         let mut writers = [&mut self.counting, &mut self.superseded];
         let write = |nth: usize, slice: &RecordBatch| writers[nth].write(slice);
         self.remains.push(task.remains(self.remains.len(), rows, write)?);
+        let is_swollen = self.text_bytes() - text_bytes_before > MOST_TEXT_BYTES;
+        let unfill = rows.unfilled.as_ref().filter(|_| is_swollen);
+        let unfill = unfill.and_then(|it| Unfill::of(&it.spec, rows.all().map(|it| &it.rows)));
         // A batch outlasts its rows if a statement has rewritten them, or a restore has kept its identity.
         let ends_with_its_rows = entry.zone_map.times.map(|it| it.last) == task.last_time(rows);
         let has_all_rows = !original.is_removed() && rows.count() == entry.rows as usize;
@@ -379,6 +386,7 @@ impl Files {
                 original: (!is_intact).then_some(*original),
                 within: task.table.is_keyed().then(|| (Position::of(entry), part())),
                 removed_rows,
+                unfill: unfill.clone(),
                 has_all_rows: has_all_rows && !is_intact && !task.table.is_keyed(),
             }
         };

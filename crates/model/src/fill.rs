@@ -42,6 +42,13 @@ pub struct Fill {
     pub zone: String,
 }
 
+impl Fill {
+    /// Whether it is sure to read no column, as the default of an added one does.
+    pub fn is_constant(&self) -> bool {
+        !self.value.contains("\"#")
+    }
+}
+
 /// What becomes of a row on which a fill fails. `ALTER TABLE` has proved that no row which counts is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Misfit {
