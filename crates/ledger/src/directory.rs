@@ -8,6 +8,10 @@ use std::{
     time::Duration,
 };
 
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::PlacedKey;
 use tallyfold_host::{Demand, Gauge, Turn};
@@ -29,6 +33,9 @@ const FEWEST_KEYS_IN_FLIGHT: usize = 1 << 15;
 const MOST_KEYS_IN_FLIGHT: usize = 1 << 17;
 /// For how long they may stand in queues, in which commits stand too.
 const KEY_SLACK: Duration = Duration::from_millis(30);
+
+/// The keys that have been handed over are listed about so many at a time.
+const KEYS_A_PIECE: usize = 1 << 18;
 
 /// The window for changes of keys. A flood of new keys would otherwise queue for longer than any commit or
 /// heartbeat can wait, and go on being applied after its senders had gone.
@@ -76,24 +83,37 @@ impl Ledger {
 
     /// At least the keys that have been handed over after a snapshot, each with every owner. That holds
     /// through the snapshot that is returned, which is as far as this replica has ever come.
-    /// Those that have one owner for all times from `since` on are left out.
+    /// Those that have one owner for all times from `since` on are left out. They come in pieces.
     pub async fn handed_over(
         &self,
         table: TableId,
         after: Snapshot,
         since: Option<i64>,
-    ) -> Result<(Vec<PlacedKey>, Snapshot)> {
-        let read = move |view: &View| {
-            let mut keys = Vec::new();
-            view.handed_over(table, after, |key, owners| {
-                // Its earlier owners are listed too, since they get later times back if a later one vacates it.
-                if since < Some(owners.last().0) {
-                    keys.extend(owners.tenures().map(|(_, owner)| (key.0, owner)));
-                }
-            })?;
-            Ok((keys, view.head.snapshot()))
-        };
-        self.0.read_directory(table, read).await
+    ) -> Result<(BoxStream<'static, Result<Vec<PlacedKey>>>, Snapshot)> {
+        let begin = move |view: &View| Ok((view.handed_over(table, after)?, view.head.snapshot()));
+        let (records, through) = self.0.read_directory(table, begin).await?;
+        let pieces = stream::try_unfold(
+            (self.0.clone(), Some(records)),
+            move |(node, records)| async move {
+                let Some(mut records) = records else { return Ok(None) };
+                let read = move |_: &View| {
+                    let mut keys = Vec::new();
+                    while keys.len() < KEYS_A_PIECE {
+                        let Some(claims) = records.next() else { return Ok((keys, None)) };
+                        // A key's earlier owners are listed too, since they get later times back if a later one vacates it.
+                        for (key, owners) in
+                            claims?.iter().filter(|(_, it)| since < Some(it.last().0))
+                        {
+                            keys.extend(owners.tenures().map(|(_, owner)| (key.0, owner)));
+                        }
+                    }
+                    Ok((keys, Some(records)))
+                };
+                let (keys, rest) = node.read_directory(table, read).await?;
+                Ok(Some((keys, (node, rest))))
+            },
+        );
+        Ok((pieces.boxed(), through))
     }
 
     /// The partition that has every version of each of some rows, if its series key has any rows.

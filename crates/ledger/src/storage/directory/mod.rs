@@ -51,6 +51,8 @@ const KEYS_AT_ONCE: usize = 4096;
 const MOST_KEYS_READ: usize = 1 << 23;
 
 type Claims = Vec<(KeyFingerprint, Owners)>;
+/// Each item takes a read of the index.
+type HandedOver = Box<dyn Iterator<Item = Result<Claims>> + Send>;
 
 /// What all views of one index share of its directories.
 pub(super) struct Directories {
@@ -164,12 +166,7 @@ impl View {
 
     /// At least those keys that have several owners, and have been handed over after a snapshot. One may
     /// come several times, with the owners that it had then.
-    pub fn handed_over(
-        &self,
-        table: TableId,
-        after: Snapshot,
-        mut visit: impl FnMut(KeyFingerprint, &Owners),
-    ) -> Result<()> {
+    pub fn handed_over(&self, table: TableId, after: Snapshot) -> Result<HandedOver> {
         let records: Pairs = {
             let _no_fold_meanwhile = self.directories.buffers.lock();
             let journal = self.journal_pairs(table, after);
@@ -178,12 +175,11 @@ impl View {
                 false => journal,
             }
         };
-        for pair in records {
-            for (key, owners) in page::Page::decode_exceptions(&pair?.1)? {
-                owners.iter().filter(|it| it.tenures().count() > 1).for_each(|it| visit(key, it));
-            }
-        }
-        Ok(())
+        Ok(Box::new(records.map(|pair| {
+            let changes = page::Page::decode_exceptions(&pair?.1)?.into_iter();
+            let claims = changes.filter_map(|(key, owners)| Some((key, owners?)));
+            Ok(claims.filter(|(_, owners)| owners.tenures().count() > 1).collect())
+        })))
     }
 
     fn directory_layout(&self, table: TableId) -> Result<Layout> {

@@ -127,7 +127,8 @@ impl World {
             exceptions.extend(some);
         }
         assert!(exceptions.into_iter().eq(moved.clone()));
-        self.view.handed_over(TABLE, Snapshot::EMPTY, |key, _| drop(moved.remove(&key))).unwrap();
+        let handed_over = self.view.handed_over(TABLE, Snapshot::EMPTY).unwrap();
+        handed_over.flat_map(Result::unwrap).for_each(|(key, _)| drop(moved.remove(&key)));
         assert!(moved.is_empty());
     }
 }

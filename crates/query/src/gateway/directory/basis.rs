@@ -2,7 +2,7 @@
 //! [claims](super::claims). Queries ask only for the holders of some keys and for a partition's strays, and
 //! cannot tell the two apart.
 
-use futures::future::BoxFuture;
+use futures::{future::BoxFuture, stream::BoxStream};
 use tallyfold_codec::PlacedKey;
 use tallyfold_ledger::{Ledger, ShardStatus};
 use tallyfold_model::{KeySet, Result, Snapshot, Table};
@@ -60,7 +60,8 @@ pub type Unchanged = Box<dyn Fn(&Register, &ShardStatus) -> bool>;
 
 /// What a directory has read in the ledger.
 pub struct Told {
-    pub keys: Vec<PlacedKey>,
+    /// They come in pieces, since there may be any number.
+    pub keys: BoxStream<'static, Result<Vec<PlacedKey>>>,
     /// For each shard, the values of its zone map, if those are among the keys.
     pub listed: Vec<KeySet>,
     /// See [`Register::ledger_read`].

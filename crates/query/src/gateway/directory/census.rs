@@ -67,7 +67,8 @@ impl Basis for Census {
             values.map(|value| (subject.fingerprinting.of_key(value), shard.partition))
         });
         let listed = shards.iter().map(|shard| shard.zone_map.keys.clone()).collect();
-        Box::pin(ready(Ok(Told { keys: keys.collect(), listed, through: after })))
+        let keys = Box::pin(futures::stream::iter([Ok(keys.collect())]));
+        Box::pin(ready(Ok(Told { keys, listed, through: after })))
     }
 
     fn are_many_astray(&self, register: &Register) -> bool {

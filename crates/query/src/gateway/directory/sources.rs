@@ -75,9 +75,11 @@ impl Sources<'_> {
         shards: Vec<ShardStatus>,
     ) -> Result<()> {
         let (subject, after) = (&directory.subject, directory.register.lock().ledger_read);
-        let Told { keys, listed, through } =
+        let Told { mut keys, listed, through } =
             subject.basis.read_ledger(subject, self.ledger, after, &shards).await?;
-        directory.receive(inbox, keys.len() as u64, || Ok(keys)).await?;
+        while let Some(some) = keys.next().await.transpose()? {
+            directory.receive(inbox, some.len() as u64, || Ok(some)).await?;
+        }
         let report = |(shard, listed): (ShardStatus, _)| {
             (shard.partition, Report { through: shard.changed, held: None, listed })
         };
