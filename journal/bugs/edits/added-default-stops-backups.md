@@ -8,6 +8,12 @@ broken promise · unusual use · P8, P40, P53, P57, D93
 
 **Cause.** crates/sql/src/fill.rs:249 computes a fill for a whole batch at once, which takes a sandbox and the memory for queries. Its callers are crates/ingest/src/fetcher.rs:161 and crates/backup/src/worker.rs:287.
 
-**Fix.** It is open. This has been proposed: fill and write a batch in slices of bounded output, in fetches, backups and restores. Then a batch stays readable whatever its fills add.
+**Fix.** Fetches and backups compute fills for about 256 KB of output at a time, and write each slice before the next. With ten times the default, the fetch of 1.5 GB took a node to 58 MiB and the backup to 79.
 
-**Test.** The case, which is expected to fail.
+That backup could then not be restored, since no node takes a batch of 1.5 GB. So where constant fills have taken a batch past 256 MiB of text, the footer names their columns, and a restore leaves those unread and lowers the stamp. The restored table has the same fills. The file still has the values, for other readers.
+
+The fingerprint of a filled batch is now that of its slices, so the first backup after the upgrade may write such parts once more. The main job has no fills.
+
+**Still open.** A stamp covers a table's first columns, and a backup blanks the column that a new type was computed from. So a long default that came before a change of type, or a `USING` that makes long texts, is restored whole, and a batch past the restore's limit is refused. `edits/long-default-before-a-new-type-stops-a-restore` shows it.
+
+**Test.** The case, `edits/long-default-stops-a-restore`, `slices::tests::rows_come_once_and_in_small_slices_however_much_they_grow` and `part_file::tests::the_fills_of_a_very_large_batch_are_left_to_the_restored_table`.

@@ -8,6 +8,6 @@ crash or hang · plain use · P8, P53
 
 **Cause.** crates/sql/src/fill.rs:256 finds the superseded rows that fail a fill by halving. That takes two evaluations for each such row, and each is a call to a sandbox unless the fill's cost is known.
 
-**Fix.** It is open. This has been proposed: evaluate with NULL for a failed row in one pass, within one call to the sandbox.
+**Fix.** The search for rows that fail has moved to where the expression runs, so a slice takes one call to a sandbox. After the first failure, rows with equal values share an evaluation, and the step grows and shrinks with the failures, so a bad value costs one evaluation and not two. The case takes 6 s on a build for tests. The main job has no fills.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `misfits::tests::each_bad_row_is_null_and_each_other_has_its_value`.

@@ -8,6 +8,7 @@ crash or hang · unusual use · P4, P12, P45, P51
 
 **Cause.** crates/model/src/catalog.rs:147 builds each earlier declaration under each former set of defaults, and each copy clones all those sets again. crates/ingest/src/intake/mod.rs:341 does so for every refused batch, before it looks the identity up, on a socket's thread.
 
-**Fix.** It is open. This has been proposed: record the defaults with each alteration. Look the identity up first, and read the body once, by the declaration of its snapshot.
+**Fix.** The identity is looked up first. Former declarations are then made one at a time, and without the list of former defaults. A former naming is paired only with the defaults that it can have had: those that name none of the later columns, and whose stamp lies between its fills. That leaves about three for each alteration, where the case had 70.
+To record the defaults with each alteration would have needed a new rule of the ledger, and would not have helped existing tables or restored ones. Many renames beside many `SET DEFAULT`s still multiply the tries, though no longer the memory. An accepted batch pays nothing.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `former_declarations::tests::each_reading_that_a_table_has_had_is_among_a_few_for_each_alteration`.

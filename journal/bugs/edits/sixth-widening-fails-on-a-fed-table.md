@@ -8,6 +8,6 @@ broken promise · unusual use · P40
 
 **Cause.** crates/sql/src/declare/columns.rs:257 adds a probe for a fill of over 64 nodes, only to see whether it can be planned. Any probe reads all rows, and has `guard_rows` demand an unchanged table.
 
-**Fix.** It is open. This has been proposed: plan such a fill without running it, and guard only the probes that prove something of the rows.
+**Fix.** Such a probe is only explained, which plans it and reads no row. Only the other probes guard the rows. It costs the main job nothing.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case.

@@ -8,6 +8,7 @@ crash or hang · unusual use · P51
 
 **Cause.** crates/ledger/src/storage/directory/run_files.rs:40 gives each table the whole of `directory_bytes`, which crates/node/src/lib.rs:105 counts once. A table's hash table keeps its memory for good (buffer.rs:67), and its small runs never reach the disk. By reading, a table takes over 4 MB at the default memory.
 
-**Fix.** It is open. This has been proposed: Let all tables share one budget. When it is full, write the largest or idlest buffers to runs on disk, and free them.
+**Fix.** All tables' buffers, runs in memory and filters count against the one budget. When it is full, an eighth is freed, by size times idleness: a buffer is written to a file and its hash tables are freed, or a table's runs lose their filters. By size alone, one busy table among hundreds of idle ones would have been written out after each entry.
+The offsets of a file's pages stay in memory, at about a bit a key. One table alone reaches the budget only with more keys than its filters were sized for, so by reasoning the main job pays nothing. Past the budget, an entry of the log may wait for some small files to be synced.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `directory::tests::many_tables_share_one_budget_and_keep_their_owners`.

@@ -10,4 +10,4 @@
 
 **Test.** `keyed::scans::a_scan_makes_no_block_of_batches_with_very_many_columns`.
 
-**Still open.** A text of 60 KB that all rows repeat counts once in that weight, but the block's check hashes it for each row. One scan then takes 2 to 3 s. `limits/repeated-long-text-stalls-a-scan` shows it.
+[A long text that all rows repeat](repeated-long-text-stalls-a-scan.md) had escaped that weight.

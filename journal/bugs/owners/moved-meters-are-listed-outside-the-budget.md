@@ -8,6 +8,9 @@ broken promise · plain use · P45, P51
 
 **Cause.** crates/ledger/src/storage/directory/mod.rs:133 collects all of a table's exceptions in memory. exceptions/listing.rs:63 copies them for each partition, and again for each asker. No budget covers that, or the worker's mirror.
 
-**Fix.** It is open. This has been proposed: List exceptions a range of fingerprints at a time, within a budget. A worker whose mirror would not fit should look its keys up.
+**Fix.** From version 13 a listing goes in pages of at most 4,096 keys, each with a timeout and tries of its own. A replica reads a page for all who wait, hindmost first, and holds 1/128 of its memory at most. The former message is served from the same pages, within a grant.
+A worker's mirror has 1/16 of its memory, which is about 380,000 keys for each GiB. A table that does not fit is dropped from it, and its keys are looked up with each batch, as they already were while a listing was awaited. It tries again after ten minutes.
+A gateway's list of the keys that were handed over, which queries use, was whole in memory too. It now comes in pieces of 4 MB, which become runs of its key directory.
+By reasoning, the main job pays one more call for each 4,096 moved meters after a worker's restart, and nothing otherwise.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and the story `moved_meters_are_listed_in_pages_and_looked_up_once_they_do_not_fit`.
