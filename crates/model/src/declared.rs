@@ -320,11 +320,14 @@ impl TableSpec {
     /// The same columns under other constant defaults, and without the constraints that may have come since.
     pub(crate) fn under_defaults(&self, defaults: &BTreeMap<usize, String>) -> Self {
         let mut spec = self.clone();
-        Arc::make_mut(&mut spec.declared).checks.clear();
-        for at in 0..spec.columns.len() {
-            let default = defaults.get(&at).cloned().map(ColumnDefault::Constant);
-            spec.change_rules(at, |rules| (rules.default, rules.is_required) = (default, false));
+        let Declared { checks, columns, .. } = Arc::make_mut(&mut spec.declared);
+        checks.clear();
+        for at in 0..self.columns.len() {
+            let rules = columns.entry(at).or_default();
+            rules.default = defaults.get(&at).cloned().map(ColumnDefault::Constant);
+            rules.is_required = false;
         }
+        columns.retain(|_, rules| *rules != ColumnRules::default());
         spec
     }
 }

@@ -98,7 +98,7 @@ mod tests {
         let stamp_column =
             spec.stamp_column().unwrap_or_else(|| spec.add_hidden_column(ColumnType::Int));
         let declared = Arc::make_mut(&mut spec.declared);
-        declared.former_defaults.push(declared.constant_defaults());
+        declared.former_defaults.push(table.spec.declared.constant_defaults());
         declared.tightenings += 1;
         let fills =
             declared.fills.get_or_insert(Fills { stamp_column, by_column: BTreeMap::new() });
@@ -133,7 +133,8 @@ mod tests {
                     assert!(all.iter().all(|it| it.declared.former_defaults.is_empty()));
                     assert!(all.iter().any(|it| {
                         it.columns.starts_with(&then.columns)
-                            && it.declared.constant_defaults() == then.declared.constant_defaults()
+                            && (0..it.columns.len())
+                                .all(|at| it.rules(at).default == then.rules(at).default)
                     }));
                 }
             }

@@ -243,7 +243,9 @@ impl Front {
         for sql in parts {
             let part = self.within(writes, request.part(sql));
             if part.sql.starts_with(tallyfold_sql::ONLY_PLANNED) {
-                drop(before(deadline, binding.run(&part, Overlay::default())).await?);
+                // The transaction would otherwise count as having read the rows.
+                let unread = QueryRequest { reads: Arc::default(), ..part };
+                drop(before(deadline, binding.run(&unread, Overlay::default())).await?);
                 continue;
             }
             let mut order;
