@@ -11,7 +11,7 @@ const PLAIN_COMMIT: u8 = 170;
 const PROBE: u8 = 55;
 const LOOK_UP: u8 = 175;
 const PROVISIONAL_COMMIT: u8 = 177;
-const LIST_EXCEPTIONS: u8 = 179;
+const LIST_EXCEPTIONS: u8 = 187;
 const MOST_TRIES: usize = 8;
 
 impl Story {
