@@ -381,6 +381,8 @@ pub mod sharing {
     pub const PING_EVERY: Duration = Duration::from_millis(150);
     /// A hub that takes longer may be waiting for workers that this gateway can do without.
     pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
+    /// A hub whose first reply takes longer would slow the dashboards.
+    pub const LONGEST_TRIAL: Duration = Duration::from_millis(250);
     /// An entry that was declined, or has left its hub, asks again after a time between these two.
     pub const SHORTEST_REST: Duration = Duration::from_secs(2);
     pub const LONGEST_REST: Duration = Duration::from_secs(120);

@@ -17,6 +17,8 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_site_shares_through_every_kind_of_change", || changes().boxed_local()),
     ("sites_share_only_what_a_view_serves_and_outlive_their_hub", || sites().boxed_local()),
+    ("a_slow_hub_holds_up_no_other_gateway", || slow_hub().boxed_local()),
+    ("dashboards_wait_for_a_slow_refresh_and_keep_no_other_out", || slow_refresh().boxed_local()),
     ("the_partials_of_another_site_cross_as_one", || far_partitions().boxed_local()),
     ("a_refresh_serves_two_beats_and_no_client_goes_back", || near_load().boxed_local()),
     ("slow_refreshes_run_ahead_and_no_client_goes_back", || far_load().boxed_local()),
@@ -128,6 +130,53 @@ async fn sites() -> Result<()> {
     ensure!(began.elapsed() < Duration::from_secs(1), "it took {:?}", began.elapsed());
     ensure!(fleet.comes_to_ask(NodeId(1), &[1, 2], 80).await?);
     fleet.check(&[1, 2]).await
+}
+
+async fn slow_hub() -> Result<()> {
+    let mut fleet = Fleet::start(&THREE_SITES, "").await?;
+    fleet.cluster.ask(&format!("CREATE MATERIALIZED VIEW v AS {DASHBOARD}"), None).await?;
+    // Its own entry is filled, so it would take subscribers.
+    fleet.asked_by(&[0]).await?;
+    let layout = fleet.cluster.layout();
+    for worker in (3..THREE_SITES.nodes).map(NodeId) {
+        if layout.site(worker) == layout.site(HUB) {
+            fleet.cluster.machines[worker.0 as usize].slow_cores(Duration::from_millis(300));
+        }
+    }
+    for round in 0..100 {
+        fleet.report(1).await?;
+        let began = Instant::now();
+        let ask = |gateway| fleet.cluster.put_at(gateway, QueryRequest::new(DASHBOARD));
+        try_join_all([1, 2].map(ask)).await?;
+        let took = began.elapsed();
+        ensure!(took < Duration::from_millis(200), "round {round} took {took:?}");
+    }
+    for machine in &fleet.cluster.machines {
+        machine.slow_cores(Duration::ZERO);
+    }
+    ensure!(fleet.comes_to_ask(HUB, &[0, 1, 2], 80).await?, "it is never tried again");
+    fleet.check(&[1, 2]).await
+}
+
+async fn slow_refresh() -> Result<()> {
+    const FEW_PLACES: Setup = Setup { tune: |it| it.query.most_running = 32, ..ONE_SITE };
+    let mut fleet = Fleet::start(&FEW_PLACES, "").await?;
+    fleet.asked_by(&[0]).await?;
+    fleet.report(0).await?;
+    let cluster = &fleet.cluster;
+    cluster.machines[3..].iter().for_each(|it| it.slow_cores(Duration::from_secs(3)));
+    let ask = async |nth: u32, sql| {
+        sleep(nth * Duration::from_millis(100)).await;
+        cluster.put_at(0, QueryRequest::new(sql)).await
+    };
+    let began = Instant::now();
+    let other = async { ask(45, "SELECT 1").await.map(|_| began.elapsed()) };
+    let (replies, other) =
+        tokio::try_join!(try_join_all((0..50).map(|nth| ask(nth, DASHBOARD))), other)?;
+    ensure!(other < Duration::from_secs(5) && began.elapsed() > other, "{other:?}");
+    let count = |it: &Reply| it.rows.iter().filter_map(|row| row[1].as_u64()).sum::<u64>();
+    ensure!(replies.iter().all(|it| count(it) == 2 * PRODUCERS));
+    Ok(())
 }
 
 async fn near_load() -> Result<()> {

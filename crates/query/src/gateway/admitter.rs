@@ -2,6 +2,7 @@
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    pin::pin,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,7 +13,7 @@ use futures::StreamExt;
 use tallyfold_host::Class;
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Code, Error, Limits, Result};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     QueryRequest, Shared, Stats,
@@ -20,7 +21,7 @@ use super::{
     planner::{FragmentPlan, Statistics, Unread},
     scans::{Admission, Asker, Reading, shape_of, too_many},
 };
-use crate::stream::Rows;
+use crate::{stream::Rows, tuning::gateway::LONGEST_QUEUEING};
 
 pub struct Admitter<'a> {
     gateway: &'a Shared,
@@ -117,6 +118,19 @@ impl<'a> Admitter<'a> {
         };
         check()?;
         Ok(rows.map(move |rows| check().and(rows)).boxed())
+    }
+
+    /// Awaits work that another statement has begun. To refuse this one would spare the workers nothing, so if that
+    /// work is slow it joins the waiting ones, and keeps no other dashboard out.
+    pub async fn behind_another<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let mut work = pin!(work);
+        if let Ok(outcome) = timeout(LONGEST_QUEUEING / 2, &mut work).await {
+            return Ok(outcome);
+        }
+        if !self.place.is_among(self.gateway.scans.statements()) {
+            self.place.wait()?;
+        }
+        Ok(work.await)
     }
 
     /// Pauses before a partition that was out of reach is tried again, and lets others run and scan meanwhile.

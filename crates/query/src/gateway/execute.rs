@@ -375,7 +375,12 @@ impl<'a> Execution<'a, '_, '_> {
                 is_own,
                 stats: self.run.stats.clone(),
             };
-            match entry.read(gateway, request).await {
+            let reading = entry.read(gateway, request);
+            let outcome = match entry.is_refreshing() {
+                true => self.run.admitter.behind_another(reading).await?,
+                false => reading.await,
+            };
+            match outcome {
                 Ok(served) => break served,
                 Err(Stop::Unreachable(unreached)) => self.check_only_slow(unreached)?,
                 // What is too large for another fragment's partial may fit this one's.

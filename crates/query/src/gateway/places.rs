@@ -1,8 +1,8 @@
 //! How many statements a gateway runs at once, and which of them can keep which others out.
 //!
 //! Lookups have places of their own, so a flood of them refuses no dashboard, nor the other way round. A statement
-//! that can only wait, for a leader or for a partition, leaves its place and joins the waiting ones of its kind.
-//! So an outage refuses nothing that could be answered.
+//! that can only wait, for a leader, a partition or another's slow refresh, leaves its place and joins the waiting
+//! ones of its kind. So an outage refuses nothing that could be answered.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -129,7 +129,8 @@ impl StatementPlace<'_> {
     pub fn wait(&self) -> Result<Duration> {
         let Kind { running, waiting } = self.kind();
         if !self.is_among(waiting) {
-            let message = "too many queries at this gateway wait for nodes that are out of reach";
+            let message =
+                "too many queries at this gateway wait for nodes that are slow or out of reach";
             self.try_move_to(waiting).ok_or_else(|| Error::new(Code::Overloaded, message))?;
         }
         Ok(RETRY * waiting.taken().div_ceil(running.width()) as u32)

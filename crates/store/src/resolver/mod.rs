@@ -69,6 +69,8 @@ use crate::{
 
 /// A checkpoint is written after the rows of so many blocks, which bounds what a restart reads again.
 const UNSAVED_BLOCKS: usize = 16;
+/// One block's rows are enough if the last checkpoint is this old, so that a steady load leaves little to redo.
+const UNSAVED_FOR: Duration = Duration::from_secs(10);
 /// A row that had to be searched for counts as so many.
 const ROWS_PER_SEARCH: usize = 256;
 /// A step cannot be interrupted, so a resolver that is far behind first leaves this long for a peer's list to be found.
@@ -86,6 +88,7 @@ struct Resolver {
     /// The watermark for which the list was last swept in this incarnation.
     swept: Option<RetentionWatermark>,
     must_save: bool,
+    saved: Instant,
     has_stepped: bool,
     /// Whether no marks have been spilled ahead since the last step.
     may_spill: bool,
@@ -201,6 +204,7 @@ impl Resolver {
             sweep,
             swept,
             must_save,
+            saved: Instant::now(),
             has_stepped,
             may_spill: false,
             has_begun: false,
@@ -260,8 +264,9 @@ impl Resolver {
         }
         let unsaved_rows =
             self.stepper.unsaved_rows + ROWS_PER_SEARCH * self.stepper.unsaved_searches;
+        let blocks = if self.saved.elapsed() < UNSAVED_FOR { UNSAVED_BLOCKS } else { 1 };
         if std::mem::take(&mut self.must_save)
-            || unsaved_rows >= UNSAVED_BLOCKS * folder.context.config.block_rows
+            || unsaved_rows >= blocks * folder.context.config.block_rows
         {
             return Some(Chore::Save);
         }
@@ -340,6 +345,7 @@ impl Resolver {
             }
             Chore::Save => {
                 (self.stepper.unsaved_rows, self.stepper.unsaved_searches) = (0, 0);
+                self.saved = Instant::now();
                 list.save()?;
             }
         }

@@ -4,8 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
-use tallyfold_host::{Backlog, Work};
-use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot, TimeSpan};
+use tallyfold_host::Work;
+use tallyfold_model::{PartitionId, Result, Snapshot, TimeSpan};
 use tokio::{
     sync::{oneshot, watch},
     time::{Instant, timeout_at},
@@ -127,8 +127,6 @@ pub struct Entry {
     pub(super) state: Mutex<State>,
     /// Each query that waits holds a receiver, so that a refresh can tell when none is left.
     pub(super) interest: watch::Sender<()>,
-    /// The same queries, once the entry is filled and a refresh should be quick.
-    backlog: Backlog,
 }
 
 pub(super) struct State {
@@ -176,13 +174,17 @@ impl Entry {
             usage: Usage { made: now, reads: 0, last_read: now, last_own_read: now },
         };
         let interest = watch::Sender::default();
-        Self { number, definition, state: state.into(), interest, backlog: Backlog::default() }
+        Self { number, definition, state: state.into(), interest }
     }
 
     pub(super) fn describe(&self, now: Instant) -> CachedPartial {
         let State { partial, usage, refresher, .. } = &*self.state.lock();
         let is_popular = usage.reads > 1 && now - usage.last_own_read < POPULAR_FOR;
         CachedPartial { is_popular, is_refreshing: refresher.is_none(), ..partial.clone() }
+    }
+
+    pub fn is_refreshing(&self) -> bool {
+        self.state.lock().refresher.is_none()
     }
 
     pub(super) fn usage(&self) -> Usage {
@@ -234,16 +236,17 @@ impl Entry {
     }
 
     async fn serve(self: &Arc<Self>, gateway: &Arc<Shared>, request: Request) -> Attempt<Served> {
-        let is_filled = self.state.lock().partial.sheet.is_some();
         if let Some(served) = self.serve_as_is(gateway, &request)? {
             return Ok(served);
         }
-        let behind = || Error::new(Code::Overloaded, "the workers are behind with this query");
-        let _admitted = is_filled.then(|| self.backlog.admit().ok_or_else(behind)).transpose()?;
         let _interest = self.interest.subscribe();
         let (reply, served) = oneshot::channel();
         let idle_refresher = {
             let mut state = self.state.lock();
+            // A long refresh outlasts the timeouts of many that have come since.
+            if state.queue.len() == state.queue.capacity() {
+                state.queue.retain(|waiter| !waiter.reply.is_closed());
+            }
             state.queue.push(Waiter { request, reply });
             state.refresher.take()
         };

@@ -127,7 +127,7 @@ impl Refresher {
     async fn through_hub(
         &mut self,
         entry: &Entry,
-        gateway: &Shared,
+        gateway: &Arc<Shared>,
         flight: &mut Flight,
     ) -> Option<Arc<Sheet>> {
         let requests = || flight.waiters.iter().map(|(waiter, _)| &waiter.request);
@@ -137,6 +137,7 @@ impl Refresher {
             self.subscriber.leave();
             return None;
         }
+        self.subscriber.end_trial();
         // The hub may have the earliest snapshot that will do, and goes to its newest if not.
         let earliest = requests().map(|it| it.point.earliest);
         let earliest = earliest.fold(self.subscriber.furthest(), Snapshot::max);

@@ -63,7 +63,7 @@ impl Default for SummaryConfig {
         Self {
             page_bytes: 2 << 20,
             step_rows: 64_000_000,
-            checkpoint_rows: 1_000_000,
+            checkpoint_rows: 200_000,
             checkpoint_bytes_per_row: 4,
         }
     }

@@ -1,18 +1,26 @@
 //! When an entry of the cache is refreshed through a hub, and by which.
+//!
+//! No query waits for a hub until that has passed a *trial*: a first request, which goes beside one of the entry's
+//! own refreshes. So a hub that has just returned, or is slow, holds up nobody else's dashboards.
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::OptionFuture;
+use tallyfold_host::Work;
 use tallyfold_ledger::Beat;
 use tallyfold_model::{Member, NodeId, Snapshot};
 use tallyfold_sql::sides_of;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::oneshot::{self, error::TryRecvError},
+    time::{Instant, sleep, timeout},
+};
 
 use super::{Base, Patched, Ping, RefreshSharing, SharedRefresh, digest_of, patch};
 use crate::{
-    error::log_hidden,
+    error::{contained, log_hidden},
     gateway::{
         Shared, Stats,
-        cache::{Sheet, entry::Entry},
+        cache::{Definition, Sheet, entry::Entry},
         explain::best_view,
     },
     messages::Edge,
@@ -23,7 +31,8 @@ use crate::{
         hedge::{OVERDUE, SHORT_SILENCE},
         sharing::{
             BRIEF_VALUES, CALL_BYTES, FEWEST_CALLS, LEDGER_LAG, LONGEST_GAP, LONGEST_REST,
-            LONGEST_WAIT, MOST_VALUES, PING_EVERY, REFRESHES_AVERAGED, SHORTEST_REST,
+            LONGEST_TRIAL, LONGEST_WAIT, MOST_VALUES, PING_EVERY, REFRESHES_AVERAGED,
+            SHORTEST_REST,
         },
     },
 };
@@ -33,6 +42,7 @@ use crate::{
 pub struct Subscriber {
     own: Traffic,
     current: Option<Subscription>,
+    trial: Option<oneshot::Receiver<Subscription>>,
     /// How many it has had, or asked for.
     subscriptions: u32,
     /// It asks no hub before then.
@@ -101,6 +111,7 @@ impl Subscriber {
     /// Keeps away from hubs for a while. The entry must then be gathered anew, so the sooner that
     /// happens again, the longer it keeps away.
     pub fn leave(&mut self) {
+        self.trial = None;
         if let Some(ended) = self.current.take() {
             let has_paid = ended.began.elapsed() > LONGEST_REST;
             self.rest = if has_paid { SHORTEST_REST } else { 2 * self.rest };
@@ -110,41 +121,54 @@ impl Subscriber {
         self.rests_until = Some(Instant::now() + self.rest);
     }
 
+    /// Subscribes to a hub that has passed its trial since the last refresh.
+    pub fn end_trial(&mut self) {
+        match self.trial.as_mut().map(oneshot::Receiver::try_recv) {
+            Some(Ok(passed)) => (self.current, self.trial) = (Some(passed), None),
+            Some(Err(TryRecvError::Closed)) => self.leave(),
+            Some(Err(TryRecvError::Empty)) | None => {}
+        }
+    }
+
     /// The entry's groups at a snapshot or a later one, if a hub gives them.
     pub(in crate::gateway::cache) async fn refresh(
         &mut self,
-        (gateway, entry): (&Shared, &Entry),
+        (gateway, entry): (&Arc<Shared>, &Entry),
         (snapshot, may_advance): (Snapshot, bool),
         stats: &Stats,
     ) -> Option<(Snapshot, Arc<Sheet>)> {
-        let plan = &entry.definition.plan;
-        let (hub, base) = match &self.current {
-            Some(current) => (current.hub, Base::Sheet(current.snapshot)),
-            None => {
-                let hub = self.choose_hub(gateway, entry)?;
-                self.subscriptions += 1;
-                let (table, fragment) = (plan.table.id, plan.encoded.clone());
-                (hub, Base::Nothing { table, table_digest: digest_of(&plan.table), fragment })
-            }
-        };
-        let request = SharedRefresh {
-            origin: gateway.origin,
-            number: entry.number,
-            subscription: self.subscriptions,
+        let (origin, number) = (gateway.origin, entry.number);
+        let request = |subscription, base| SharedRefresh {
+            origin,
+            number,
+            subscription,
             base,
             snapshot,
             may_advance,
         };
-        let is_dearer =
-            |it: &Subscription| it.traffic.is_known() && it.traffic.bytes > self.own.bytes;
-        let refreshed = match self.current.as_ref().is_some_and(is_dearer) {
-            true => None,
-            false => self.ask(gateway, entry, (hub, request), stats).await,
+        // The hub's workers may be as slow as they were for this gateway.
+        let allowance = 2 * Duration::from_secs_f32(self.own.seconds);
+        let Some(current) = &self.current else {
+            let (hub, plan) = (self.choose_hub(gateway, entry)?, &entry.definition.plan);
+            self.subscriptions += 1;
+            let (table, fragment) = (plan.table.id, plan.encoded.clone());
+            let base = Base::Nothing { table, table_digest: digest_of(&plan.table), fragment };
+            let call = (hub, request(self.subscriptions, base));
+            let wait = gateway.ledger.stretched(LONGEST_TRIAL) + allowance;
+            self.trial = Some(begin_trial(gateway, entry.definition.clone(), call, wait));
+            return None;
         };
-        if refreshed.is_none() {
+        let is_dearer = current.traffic.is_known() && current.traffic.bytes > self.own.bytes;
+        let call = (current.hub, request(self.subscriptions, Base::Sheet(current.snapshot)));
+        // To leave costs a whole gathering.
+        let wait = gateway.ledger.stretched(LONGEST_WAIT) + allowance;
+        let asking = ask(gateway, &entry.definition, Some(current), (call, wait), stats);
+        let Some(next) = OptionFuture::from((!is_dearer).then_some(asking)).await.flatten() else {
             self.leave();
-        }
-        refreshed
+            return None;
+        };
+        let next = self.current.insert(next);
+        Some((next.snapshot, next.sheet.clone()))
     }
 
     /// Only refreshes that come on nearly every beat can coincide with those of other gateways.
@@ -152,7 +176,7 @@ impl Subscriber {
         let is_busy = self.own.is_known()
             && self.own.gap_seconds <= LONGEST_GAP.as_secs_f32()
             && self.own.calls >= FEWEST_CALLS;
-        if !is_busy || self.rests_until > Some(Instant::now()) {
+        if !is_busy || self.trial.is_some() || self.rests_until > Some(Instant::now()) {
             return None;
         }
         self.rests_until = Some(Instant::now() + SHORTEST_REST);
@@ -176,59 +200,74 @@ impl Subscriber {
         };
         layout.members.values().find(is_fit).map(|hub| hub.id).filter(|&hub| hub != me)
     }
+}
 
-    async fn ask(
-        &mut self,
-        gateway: &Shared,
-        entry: &Entry,
-        (hub, request): (NodeId, SharedRefresh),
-        stats: &Stats,
-    ) -> Option<(Snapshot, Arc<Sheet>)> {
-        let Shared { net, ledger, tree, .. } = gateway;
-        let (asked, request) = (request.snapshot, Scheduled::new(request, &tree.host));
-        let silence = async {
+fn begin_trial(
+    gateway: &Arc<Shared>,
+    definition: Arc<Definition>,
+    call: (NodeId, SharedRefresh),
+    wait: Duration,
+) -> oneshot::Receiver<Subscription> {
+    let ((pass, passed), subscriber) = (oneshot::channel(), gateway.clone());
+    let stats = Stats::of(Default::default(), Work::current().unwrap_or_default());
+    gateway.tree.host.spawn(async move {
+        let asking = ask(&subscriber, &definition, None, (call, wait), &stats);
+        if let Ok(Some(subscription)) = contained(stats.work().run(asking)).await {
+            pass.send(subscription).ok();
+        }
+    });
+    passed
+}
+
+/// The subscription after one more request, if the hub answers that in time.
+async fn ask(
+    gateway: &Shared,
+    definition: &Arc<Definition>,
+    current: Option<&Subscription>,
+    ((hub, request), wait): ((NodeId, SharedRefresh), Duration),
+    stats: &Stats,
+) -> Option<Subscription> {
+    let Shared { net, ledger, tree, .. } = gateway;
+    let (asked, request) = (request.snapshot, Scheduled::new(request, &tree.host));
+    let silence = async {
+        sleep(PING_EVERY).await;
+        while net.call(hub, &Ping, ledger.stretched(SHORT_SILENCE)).await.is_ok() {
             sleep(PING_EVERY).await;
-            while net.call(hub, &Ping, ledger.stretched(SHORT_SILENCE)).await.is_ok() {
-                sleep(PING_EVERY).await;
-            }
-            net.suspect(hub);
-        };
-        // The ledger may find out sooner, if the hub was its leader.
-        let suspicion = async {
-            while !net.is_suspect(hub) {
-                sleep(OVERDUE).await;
-            }
-        };
-        // To leave costs a whole gathering, and the hub's workers may be as slow as they were for this gateway.
-        let wait = ledger.stretched(LONGEST_WAIT) + 2 * Duration::from_secs_f32(self.own.seconds);
-        let sent = Instant::now();
-        let reply = tokio::select! {
-            biased;
-            reply = net.call(hub, &request, wait) => reply.ok()?.pay(),
-            () = silence => return None,
-            () = suspicion => return None,
-        };
-        let bytes = wire_bytes(&request) + wire_bytes(&reply);
-        let call = Edge { level: 1, parent: net.me(), child: hub, bytes };
-        stats.costs().note_round(vec![call], 0, 0);
+        }
+        net.suspect(hub);
+    };
+    // The ledger may find out sooner, if the hub was its leader.
+    let suspicion = async {
+        while !net.is_suspect(hub) {
+            sleep(OVERDUE).await;
+        }
+    };
+    let sent = Instant::now();
+    let reply = tokio::select! {
+        biased;
+        reply = net.call(hub, &request, wait) => reply.ok()?.pay(),
+        () = silence => return None,
+        () = suspicion => return None,
+    };
+    let bytes = wire_bytes(&request) + wire_bytes(&reply);
+    let call = Edge { level: 1, parent: net.me(), child: hub, bytes };
+    stats.costs().note_round(vec![call], 0, 0);
 
-        let Patched { lead, patch } = reply?;
-        let snapshot = Snapshot(asked.0.checked_add(lead)?);
-        timeout(ledger.stretched(LEDGER_LAG), ledger.reached(snapshot)).await.ok()?;
-        gateway.check_generation(&entry.definition.plan.table).ok()?;
-        let earlier = self.current.as_ref().map(|it| it.sheet.clone());
-        let is_brief = earlier.as_ref().is_some_and(|it| it.values() <= BRIEF_VALUES);
-        let definition = entry.definition.clone();
-        let apply = move || patch::apply(&definition, earlier.as_deref(), &patch);
-        let sheet = tree.host.compute_unless(is_brief, apply).await;
-        let sheet = Arc::new(sheet.inspect_err(|it| log_hidden("applying a patch", it)).ok()?);
+    let Patched { lead, patch } = reply?;
+    let snapshot = Snapshot(asked.0.checked_add(lead)?);
+    timeout(ledger.stretched(LEDGER_LAG), ledger.reached(snapshot)).await.ok()?;
+    gateway.check_generation(&definition.plan.table).ok()?;
+    let earlier = current.map(|it| it.sheet.clone());
+    let is_brief = earlier.as_ref().is_some_and(|it| it.values() <= BRIEF_VALUES);
+    let definition = definition.clone();
+    let apply = move || patch::apply(&definition, earlier.as_deref(), &patch);
+    let sheet = tree.host.compute_unless(is_brief, apply).await;
+    let sheet = Arc::new(sheet.inspect_err(|it| log_hidden("applying a patch", it)).ok()?);
 
-        let (began, mut traffic) = match &self.current {
-            Some(current) => (current.began, current.traffic),
-            None => (Instant::now(), Traffic::default()),
-        };
-        traffic.note(sent, &[call]);
-        self.current = Some(Subscription { hub, began, snapshot, sheet: sheet.clone(), traffic });
-        Some((snapshot, sheet))
-    }
+    let (began, mut traffic) = match current {
+        Some(current) => (current.began, current.traffic),
+        None => (Instant::now(), Traffic::default()),
+    };
+    traffic.note(sent, &[call]);
+    Some(Subscription { hub, began, snapshot, sheet, traffic })
 }
