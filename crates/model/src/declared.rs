@@ -262,8 +262,9 @@ impl TableSpec {
 
     /// The first version that understands it.
     pub fn since(&self) -> Version {
-        let Declared { columns, checks, .. } = &*self.declared;
+        let Declared { columns, checks, fills, .. } = &*self.declared;
         if columns.values().any(|rules| rules.is_real || rules.is_wall_clock)
+            || fills.iter().flat_map(|it| it.by_column.values()).any(|it| it.is_since_v13)
             || checks.values().any(|it| it.contains(&format!("{}(", Declared::IN_TIME_ZONE)))
         {
             return Version::V13;

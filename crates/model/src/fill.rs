@@ -40,6 +40,9 @@ pub struct Fill {
     pub now_micros: i64,
     /// The time zone of that statement's session.
     pub zone: String,
+    /// Whether it has a form that version 12 typed otherwise, and means that as version 13 types it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_since_v13: bool,
 }
 
 impl Fill {

@@ -49,12 +49,13 @@ pub(crate) fn declare(
     at: usize,
     clock: Clock,
 ) -> Result<Fill> {
-    syntax::require_readable(&value, clock.version)?;
+    syntax::require_read_alike(&value, clock.version)?;
     if clock.delay_micros > 0 {
         clock.date_statement(&mut value);
     }
     let (now_micros, zone) = (clock.now_micros, clock.zone.to_string());
-    let uncast = Fill { value: sql_of(&value), now_micros, zone };
+    let is_since_v13 = syntax::retyped_form_in(&value).is_some();
+    let uncast = Fill { value: sql_of(&value), now_micros, zone, is_since_v13 };
     let (own, own_type) = planned(&uncast, table)?;
     check_assignable(&own_type, &table.columns[at])?;
     if own.is_volatile() {
@@ -121,7 +122,10 @@ fn planned(fill: &Fill, table: &TableSpec) -> Result<(Expr, DataType)> {
         read.change_rules(nth, |it| (it.is_real, it.is_double) = (rules.is_real, rules.is_double));
     }
     let from = if sources.is_empty() { "" } else { " FROM t" };
-    let query = syntax::parse_query(&format!("SELECT {} AS value{from}", fill.value))?;
+    let mut query = syntax::parse_query(&format!("SELECT {} AS value{from}", fill.value))?;
+    if !fill.is_since_v13 {
+        syntax::respell_version_12(&mut *query);
+    }
     let zone = SessionZone::parse(&fill.zone);
     let zone =
         zone.ok_or_else(|| unsupported(format!("the time zone {} is unknown", fill.zone)))?;

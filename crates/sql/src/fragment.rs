@@ -17,11 +17,7 @@ use tallyfold_model::{Code, Error, Result, Table, TableId, TableSpec, Version, w
 use tallyfold_summary::Statistic;
 
 use crate::{
-    GroupPushdown, RowStream, error_of,
-    listed::Listed,
-    lookup::Lookup,
-    type_name,
-    typing::{Typer, keep_buckets_to_version_11},
+    GroupPushdown, RowStream, error_of, listed::Listed, lookup::Lookup, type_name, typing::Typer,
 };
 
 /// One pass over one table. Its expressions read the table's columns by their bare names, are
@@ -156,13 +152,40 @@ impl Fragment {
         }
     }
 
-    /// Gives it the buckets of time that a node of version 11 derives from the same text.
-    pub fn keep_to_version_11(&mut self) {
-        self.expressions_mut().into_iter().for_each(keep_buckets_to_version_11);
+    /// Gives it the calls that a node of the cluster's version derives from the same text.
+    pub fn keep_to(&mut self, version: Version) {
+        if version >= Version::V13 {
+            return;
+        }
+        self.expressions_mut().into_iter().for_each(|it| keep_calls_to(it, version));
         let GroupPushdown { having, order, .. } = &mut self.pushdown;
         let order = order.iter_mut().map(|(value, _)| value);
-        order.chain(having).for_each(keep_buckets_to_version_11);
+        order.chain(having).for_each(|it| keep_calls_to(it, version));
     }
+}
+
+/// Each builtin that has taken another's place, the version that brought it, and that other.
+const SUCCESSORS: [(&str, Version, &str); 2] = [
+    ("zoned_bucket", Version::V12, "calendar_bucket"),
+    ("exact product", Version::V13, "product_as"),
+];
+
+fn keep_calls_to(value: &mut Expr, version: Version) {
+    let replace = |node: Expr| {
+        if let Expr::ScalarFunction(call) = &node
+            && let Some((.., earlier)) =
+                SUCCESSORS.iter().find(|(name, since, _)| *name == call.name() && version < *since)
+        {
+            return Ok(Transformed::yes(crate::scalar::call(earlier, call.args.clone())));
+        }
+        let Some((lookup @ Lookup { residual: Some(_), .. }, arguments)) = Lookup::of(&node) else {
+            return Ok(Transformed::no(node));
+        };
+        let mut lookup = lookup.clone();
+        lookup.residual.iter_mut().for_each(|it| keep_calls_to(it, version));
+        Ok(Transformed::yes(lookup.call(arguments.into())))
+    };
+    *value = std::mem::take(value).transform_up(replace).expect("no replacement fails").data;
 }
 
 /// An expression over a table's rows as a key, under which values that SQL calls equal are equal.

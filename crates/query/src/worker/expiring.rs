@@ -19,7 +19,7 @@ use futures::{
 use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_host::{Class, Work};
 use tallyfold_ledger::{ExpiringRows, FoldedPart};
-use tallyfold_model::{Error, Result, Snapshot, Table, Version};
+use tallyfold_model::{Error, Result, Snapshot, Table};
 use tallyfold_sql::{Shape, row_hashes};
 use tallyfold_store::ShardReader;
 use tallyfold_summary::Statistic;
@@ -110,9 +110,7 @@ impl Batches {
             .ok_or_else(|| Error::unavailable(format!("it has not caught up with {shard}")))?;
         let table = worker.table_in(&worker.follower.catalog(), shard.table)?;
         let mut fragment = worker.planner.state_fragment(&states, &table)?;
-        if !worker.net.versions().has(Version::V12) {
-            fragment.keep_to_version_11();
-        }
+        fragment.keep_to(worker.net.versions().in_use());
         let Shape::Groups { measures, .. } = &mut fragment.shape else {
             return Err(Error::met_a_bug());
         };

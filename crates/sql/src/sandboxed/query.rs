@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_host::aside;
-use tallyfold_model::{ColumnType, Error, Result, Table, TableId, Version};
+use tallyfold_model::{ColumnType, Error, Result, Table, TableId};
 use tallyfold_sandbox::{Sandbox, Slot};
 
 use super::{
@@ -471,13 +471,11 @@ async fn decoded(
     let is_slow = Fragment::is_slow_to_decode(fragments.iter().map(Bytes::len).sum());
     let decoded = fragments.iter().map(|bytes| {
         let mut fragment = wire::decode(bytes, &catalog.catalog)?;
+        fragment.keep_to(source.clock.version);
         fragment.require_known_to(
             source.clock.version,
             &catalog.catalog.tables[&fragment.table].spec,
         )?;
-        if source.clock.version < Version::V12 {
-            fragment.keep_to_version_11();
-        }
         Ok(fragment)
     });
     aside(is_slow, async { decoded.collect() }).await

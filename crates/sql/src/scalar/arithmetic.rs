@@ -12,6 +12,7 @@ use arrow::{
     },
     error::ArrowError,
 };
+use datafusion::common::ScalarValue;
 
 use super::{
     Builtin, Call, Evaluated, Typed, calendar, canonical_nan, decimal, power_of_ten, rescale,
@@ -45,20 +46,25 @@ pub(super) const BUILTINS: &[Builtin] = &[
     operator!("%", Op::Modulo),
 ];
 
-/// The product of two decimals, in the type of a third. It fails rather than round.
+/// The product of two decimals, rounded to the type of a third, as version 12 has it.
 pub(super) const PRODUCT_AS: &[Builtin] = &[Builtin {
     name: "product_as",
-    types: |given, _| {
-        use DataType::Decimal128;
-        let [Decimal128(_, left), Decimal128(_, right), result @ Decimal128(MOST_DIGITS, scale)] =
-            given
-        else {
-            return None;
-        };
-        (scale - left <= *right).then(|| (given.to_vec(), result.clone()))
-    },
-    kernel: exact_products,
+    types: typed_as_third,
+    kernel: |it| evaluate(Op::Multiply, it),
 }];
+/// The same, but it fails rather than round.
+pub(super) const EXACT_PRODUCT: &[Builtin] =
+    &[Builtin { name: "exact product", types: typed_as_third, kernel: exact_products }];
+
+fn typed_as_third(given: &[DataType], _: Option<&ScalarValue>) -> Option<Typed> {
+    use DataType::Decimal128;
+    let [Decimal128(_, left), Decimal128(_, right), result @ Decimal128(MOST_DIGITS, scale)] =
+        given
+    else {
+        return None;
+    };
+    (scale - left <= *right).then(|| (given.to_vec(), result.clone()))
+}
 
 /// A product that needs more places fails if the last argument is NULL, and is otherwise rounded to odd. It then lies
 /// on the same side as the true product of every number with fewer places, so comparisons and roundings are exact.

@@ -116,6 +116,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         arithmetic::PRODUCT_AS,
         arrays::COMPARISON,
         cast::NEAREST_REAL,
+        arithmetic::EXACT_PRODUCT,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()
@@ -154,7 +155,7 @@ pub(crate) fn is_since_version_12(node: &Expr, schema: &DFSchema) -> bool {
 
 /// Whether it calls a builtin that version 12 lacks.
 pub(crate) fn is_since_version_13(node: &Expr) -> bool {
-    matches!(node, Expr::ScalarFunction(call) if matches!(call.name(), "compares with any" | "nearest real"))
+    matches!(node, Expr::ScalarFunction(call) if matches!(call.name(), "compares with any" | "nearest real" | "exact product"))
 }
 
 /// A call of the builtin with this name.

@@ -149,7 +149,11 @@ fn with_named_options(function: &str, given: &[FunctionArg], last: [&str; 2]) ->
 }
 
 /// The argument for each of a function's parameters, where the call has one.
-fn in_places(function: &str, given: &[FunctionArg], names: &[&str]) -> Result<Vec<Option<Expr>>> {
+pub(super) fn in_places(
+    function: &str,
+    given: &[FunctionArg],
+    names: &[&str],
+) -> Result<Vec<Option<Expr>>> {
     let mut placed = vec![None; names.len()];
     for (at, argument) in given.iter().enumerate() {
         let (place, value) = match argument {
@@ -172,7 +176,7 @@ fn in_places(function: &str, given: &[FunctionArg], names: &[&str]) -> Result<Ve
     Ok(placed)
 }
 
-fn with_arguments(mut function: Function, arguments: Vec<Expr>) -> Expr {
+pub(super) fn with_arguments(mut function: Function, arguments: Vec<Expr>) -> Expr {
     if let FunctionArguments::List(list) = &mut function.args {
         let unnamed = |value| FunctionArg::Unnamed(FunctionArgExpr::Expr(value));
         list.args = arguments.into_iter().map(unnamed).collect();

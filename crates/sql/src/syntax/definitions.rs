@@ -1,22 +1,30 @@
 //! Keeps from the catalog what the two releases of an upgrade would read differently.
 //!
-//! A `CHECK` or a materialized view is stored as text, and each node types that by its own release.
+//! A `CHECK`, a fill or a materialized view is stored as text, and each node types that by its own release.
 
 use std::ops::ControlFlow;
 
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{BinaryOperator, Expr, FunctionArg, FunctionArguments},
+    sql::sqlparser::ast::{BinaryOperator, DataType, Expr, FunctionArg, FunctionArguments},
 };
 use tallyfold_model::{Declared, Version};
 
-use super::{fields, numerals::is_tiny, parts_of, rows::SHORTEST_SET};
+use super::{
+    calls::{in_places, with_arguments},
+    casts::written_cast,
+    fields, is_any_numeric, number,
+    numerals::is_tiny,
+    parts_of,
+    rows::{SHORTEST_SET, joined},
+    sql_of,
+};
 use crate::{
     error::unsupported,
-    walk::{Walk, walk_expressions},
+    walk::{Walk, WalkMut, walk_expressions, walk_expressions_mut},
 };
 
-/// Fails if a node of the cluster's version could not read a stored text at all, such as a view, a default or a fill.
+/// Fails if a node of the cluster's version could not read a stored text at all, such as a view or a default.
 pub(crate) fn require_readable(definition: &impl Walk, version: Version) -> Result<()> {
     let find = |part: &Expr| match part {
         Expr::Function(call)
@@ -40,13 +48,65 @@ pub(crate) fn require_read_alike(definition: &impl Walk, version: Version) -> Re
     if version >= Version::V13 {
         return Ok(());
     }
-    let find =
-        |part: &Expr| retyped_form(part).map_or(ControlFlow::Continue(()), ControlFlow::Break);
-    walk_expressions(definition, find).break_value().map_or(Ok(()), |form| {
+    retyped_form_in(definition).map_or(Ok(()), |form| {
         Err(unsupported(format!(
-            "a CHECK or a materialized view with {form} needs `tallyfold cluster finalize`"
+            "a CHECK, a new value for older rows or a materialized view with {form} needs `tallyfold cluster finalize`"
         )))
     })
+}
+
+/// The name of its first form that version 12 may type otherwise.
+pub(crate) fn retyped_form_in(definition: &impl Walk) -> Option<&'static str> {
+    let find =
+        |part: &Expr| retyped_form(part).map_or(ControlFlow::Continue(()), ControlFlow::Break);
+    walk_expressions(definition, find).break_value()
+}
+
+/// Spells out what version 12 took a text to mean. A fill stands for saved values, which no upgrade may change.
+pub(crate) fn respell_version_12(text: &mut impl WalkMut) {
+    let _ = walk_expressions_mut(text, |part| {
+        as_version_12_read(part).into_iter().for_each(|meant| *part = meant);
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+fn as_version_12_read(expr: &Expr) -> Option<Expr> {
+    match expr {
+        // It compared the value with each item by itself.
+        Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
+            let (Expr::Array(items), is_any) = (&**right, matches!(expr, Expr::AnyOp { .. }))
+            else {
+                return None;
+            };
+            let list = Some(items.elem.clone()).filter(|it| !it.is_empty())?;
+            if *compare_op == if is_any { BinaryOperator::Eq } else { BinaryOperator::NotEq } {
+                return Some(Expr::InList { expr: left.clone(), list, negated: !is_any });
+            }
+            let compared = |right: Expr| Expr::BinaryOp {
+                left: left.clone(),
+                op: compare_op.clone(),
+                right: right.into(),
+            };
+            let between = if is_any { BinaryOperator::Or } else { BinaryOperator::And };
+            Some(Expr::Nested(joined(list.into_iter().map(compared).collect(), &between).into()))
+        }
+        Expr::Cast { expr: value, data_type, .. }
+            if is_any_numeric(data_type) && is_tiny(value) =>
+        {
+            Some(match sql_of(&**value).contains('\'') {
+                true => written_cast(Expr::clone(value), DataType::Float8),
+                false => written_cast(number("0"), data_type.clone()),
+            })
+        }
+        // It knew the options by their types, whatever their names.
+        Expr::Function(call) if parts_of(&call.name).last()? == "time_bucket" => {
+            let FunctionArguments::List(given) = &call.args else { return None };
+            let names = ["bucket_width", "ts", "timezone", "origin", "offset"];
+            let placed = in_places("time_bucket", &given.args, &names).ok()?;
+            Some(with_arguments(call.clone(), placed.into_iter().flatten().collect()))
+        }
+        _ => None,
+    }
 }
 
 /// The name of an expression's form, if version 12 types some of that form otherwise.
@@ -79,6 +139,20 @@ fn retyped_form(expr: &Expr) -> Option<&'static str> {
 mod tests {
     use super::*;
     use crate::syntax::parse_expr;
+
+    #[test]
+    fn an_older_fill_keeps_its_meaning() {
+        for (text, meant) in [
+            ("(n, n) < ALL (ARRAY[(1, NULL)])", "((n, n) < (1, NULL))"),
+            ("n <> ALL (ARRAY[1, '2'])", "n NOT IN (1, '2')"),
+            ("x + 1e-40::numeric", "x + CAST(0 AS NUMERIC)"),
+            ("time_bucket('1 day', ts, origin => 'CET')", "time_bucket('1 day', ts, 'CET')"),
+        ] {
+            let mut value = parse_expr(text).unwrap();
+            respell_version_12(&mut value);
+            assert_eq!(value, parse_expr(meant).unwrap(), "{text}");
+        }
+    }
 
     #[test]
     fn forms_that_changed_wait_for_version_13() {

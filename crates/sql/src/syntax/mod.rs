@@ -57,7 +57,9 @@ use datafusion::{
         tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
     },
 };
-pub(crate) use definitions::{require_read_alike, require_readable};
+pub(crate) use definitions::{
+    require_read_alike, require_readable, respell_version_12, retyped_form_in,
+};
 pub(crate) use dialect::spell_out;
 pub(crate) use expressions::{call, number};
 pub use grammar::Grammar;

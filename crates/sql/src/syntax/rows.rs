@@ -175,7 +175,7 @@ pub(super) fn ordered_as_records(
 }
 
 /// As a balanced tree, since a long list would make too deep a chain.
-fn joined(mut tests: Vec<Expr>, op: &BinaryOperator) -> Expr {
+pub(super) fn joined(mut tests: Vec<Expr>, op: &BinaryOperator) -> Expr {
     if tests.len() == 1 {
         return tests.remove(0);
     }

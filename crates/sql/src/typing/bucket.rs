@@ -2,10 +2,7 @@
 
 use arrow::datatypes::{DataType, IntervalMonthDayNano as Interval};
 use datafusion::{
-    common::{
-        ScalarValue,
-        tree_node::{Transformed, TransformedResult, TreeNode},
-    },
+    common::ScalarValue,
     error::Result,
     logical_expr::{Expr, lit},
 };
@@ -14,7 +11,6 @@ use tallyfold_model::time::{DAY, Zone, parse_instant};
 use super::{Typer, are_wall_clock, erase::relabel, fold};
 use crate::{
     error::bad_sql,
-    lookup::Lookup,
     parameters,
     scalar::{self, DEFAULT_ORIGIN},
     syntax::{LABEL, PLUS_SIGN},
@@ -133,22 +129,6 @@ fn in_its_zone(call: Expr) -> Expr {
         }
         _ => call,
     }
-}
-
-/// Puts `calendar_bucket` in the place of each `zoned_bucket`, which version 11 lacks.
-pub(crate) fn keep_buckets_to_version_11(value: &mut Expr) {
-    let replace = |node: Expr| {
-        if let Some(operands) = operands_of(&node, "zoned_bucket") {
-            return Ok(Transformed::yes(scalar::call("calendar_bucket", operands.into())));
-        }
-        let Some((lookup @ Lookup { residual: Some(_), .. }, arguments)) = Lookup::of(&node) else {
-            return Ok(Transformed::no(node));
-        };
-        let mut lookup = lookup.clone();
-        lookup.residual.iter_mut().for_each(keep_buckets_to_version_11);
-        Ok(Transformed::yes(lookup.call(arguments.into())))
-    };
-    *value = std::mem::take(value).transform_up(replace).data().expect("no replacement fails");
 }
 
 fn operands_of<'a>(value: &'a Expr, function: &str) -> Option<&'a [Expr]> {

@@ -35,7 +35,6 @@ mod zone;
 use std::{cell::Cell, sync::Arc};
 
 use arrow::datatypes::{DataType, Field};
-pub(crate) use bucket::keep_buckets_to_version_11;
 pub(crate) use conversions::{STORED_CONVERSION, check_conversions};
 use datafusion::{
     common::{

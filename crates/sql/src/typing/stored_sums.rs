@@ -107,7 +107,7 @@ fn wide_product(value: &Expr, inputs: &[&LogicalPlan], used_places: Option<i32>)
     let scale = FEWEST_PLACES.max(one.count + other.count);
     let rounds_to_odd = used_places.filter(|&it| it <= scale - 2).map(|_| 1);
     let result = lit(ScalarValue::Decimal128(rounds_to_odd, MOST_DIGITS, scale as i8));
-    Some(scalar::call("product_as", vec![left.clone(), right.clone(), result]))
+    Some(scalar::call("exact product", vec![left.clone(), right.clone(), result]))
 }
 
 fn of_column(step: &LogicalPlan, at: usize) -> Option<Places> {
