@@ -35,6 +35,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_gateway_that_returns_fetches_only_new_keys", || a_gateway_returns().boxed_local()),
     ("a_panic_in_summaries_costs_no_node", || a_panic().boxed_local()),
     ("a_directory_forgets_expired_keys", || a_directory_forgets().boxed_local()),
+    ("a_rollup_that_is_given_up_is_named_until_its_view_goes", || given_up().boxed_local()),
 ];
 
 const PAGED: Setup = Setup {
@@ -418,5 +419,21 @@ async fn a_panic() -> Result<()> {
         sleep(IDLE).await;
         meters.check(0).await?;
     }
+    Ok(())
+}
+
+async fn given_up() -> Result<()> {
+    let cluster = Cluster::start(&PAGED).await;
+    cluster.ask("CREATE TABLE t (k INT, n INT)", None).await?;
+    cluster
+        .ask("CREATE MATERIALIZED VIEW v AS SELECT k, sum(1 / n) FROM t GROUP BY k", None)
+        .await?;
+    cluster.save("t", "p", 0, "k,n\n1,0").await?;
+    let stalls = || cluster.node(NodeId(0)).host().stalls();
+    sleep(2 * IDLE).await;
+    ensure!(stalls().iter().any(|it| it.effect.contains("materialized view")), "{:?}", stalls());
+    cluster.ask("DROP MATERIALIZED VIEW v", None).await?;
+    sleep(IDLE).await;
+    ensure!(stalls().is_empty(), "{:?}", stalls());
     Ok(())
 }

@@ -123,10 +123,11 @@ impl Context<'_> {
         Definition::new(self.key.clone(), self.plan.clone())
     }
 
-    /// Whether the fragment needs every partition that the partial's last refresh lacked.
+    /// Whether the partial's last refresh lacked nothing, or a partition for which the fragment must wait anyway.
+    /// Otherwise each of a hundred dashboards would make a partial of its own, just as the workers return.
     fn can_wait_for(&self, cached: &CachedPartial) -> bool {
-        let needed = || self.statistics.shards_in(&self.plan.region);
-        cached.lacking.iter().all(|&lacking| needed().any(|shard| shard.partition == lacking))
+        let mut needed = self.statistics.shards_in(&self.plan.region);
+        cached.lacking.is_empty() || needed.any(|it| cached.lacking.contains(&it.partition))
     }
 
     /// Workers fetch small sides from the gateway, which is sure to have only those of this query.

@@ -7,7 +7,7 @@
 //! | `cached: SQL` | The cache has the partials that this query would read. |
 //! | `popular: SQL` | The same, and they are read again and again. |
 //! | `popular for each N: SQL` | The same for eight values of `$N`. |
-//! | `lacking: N` | Partition N did not answer their last refresh. |
+//! | `lacking: N N` | These partitions did not answer their last refresh. |
 //! | `gap ends: TIME` | The probe has found no row from the window's start until then. |
 //! | `rows: N` | Each shard has so many rows. |
 //! | `no cache` | The query may not use the cache. |
@@ -103,8 +103,9 @@ impl Case {
                     self.assume(&format!("popular: {}", sql.replace("$N", &n.to_string())))
                 });
             }
-            ("lacking", number) => {
-                let lacking = vec![PartitionId(number.parse().unwrap())];
+            ("lacking", numbers) => {
+                let lacking =
+                    Vec::from_iter(numbers.split(' ').map(|it| PartitionId(it.parse().unwrap())));
                 self.statistics.cached.iter_mut().for_each(|it| it.lacking.clone_from(&lacking));
             }
             ("gap ends", time) => self.statistics.gap_end = Some(micros(time)),

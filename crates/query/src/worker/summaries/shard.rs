@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_host::lock::Mutex;
-use tallyfold_model::{Catalog, Error, Generation, Result, Shard, Table, View, ViewId};
+use tallyfold_host::{Watchdog, lock::Mutex};
+use tallyfold_model::{Catalog, Code, Error, Generation, Result, Shard, Table, View, ViewId};
 use tallyfold_store::ShardReader;
 use tallyfold_summary::hash_seed;
 use tokio::sync::OnceCell;
@@ -42,6 +42,8 @@ pub struct ShardSummaries {
     pub dictionaries: Dictionaries,
     /// `None` for a view that was given up on, which is not tried again until a restart.
     rollups: Mutex<BTreeMap<ViewId, Option<Arc<Rollup>>>>,
+    /// For the rollups that have been given up, or whose last step took too long.
+    setbacks: Mutex<BTreeMap<ViewId, Watchdog>>,
     /// The views that the checkpoint on the disk has.
     stored_views: Mutex<Vec<ViewId>>,
 }
@@ -56,6 +58,7 @@ impl ShardSummaries {
             begun_in: reader.generation(),
             restored: OnceCell::new(),
             rollups: Mutex::default(),
+            setbacks: Mutex::default(),
             stored_views: Mutex::default(),
         }
     }
@@ -100,6 +103,7 @@ impl ShardSummaries {
     /// Begins a rollup for each new view, and drops what no view or query needs any more.
     pub(super) async fn follow_catalog(&self, catalog: &Catalog, table: &Arc<Table>) {
         self.rollups.lock().retain(|view, _| catalog.views.contains_key(view));
+        self.setbacks.lock().retain(|view, _| catalog.views.contains_key(view));
         for view in catalog.views_of(table.id) {
             if self.rollups.lock().contains_key(&view.id) {
                 continue;
@@ -127,8 +131,11 @@ impl ShardSummaries {
         reader: &ShardReader,
     ) -> Result<()> {
         let outcome = contained(self.try_advance(table, rollup, task, reader)).await.flatten();
-        if let Some(error) = outcome.as_ref().err().filter(|it| !it.code.is_retryable()) {
-            self.give_up(rollup.layout.id, error);
+        match &outcome {
+            Ok(()) => drop(self.setbacks.lock().remove(&rollup.layout.id)),
+            Err(error) if error.code == Code::Timeout => self.note_setback(rollup.layout.id, error),
+            Err(error) if error.code.is_retryable() => {}
+            Err(error) => self.give_up(rollup.layout.id, error),
         }
         outcome
     }
@@ -179,6 +186,13 @@ impl ShardSummaries {
     fn give_up(&self, view: ViewId, error: &Error) {
         tracing::warn!(%view, shard = %self.shard, error = error.for_log(), "not keeping a rollup");
         self.rollups.lock().insert(view, None);
+        self.note_setback(view, error);
+    }
+
+    fn note_setback(&self, view: ViewId, error: &Error) {
+        let effect = "queries scan {table} in the place of one of its materialized views";
+        let new = || self.context.host.watchdog(effect, Some(self.shard.table.0));
+        self.setbacks.lock().entry(view).or_insert_with(new).note(Some(error.for_log()));
     }
 
     /// Does some work on these summaries. If it panics, none of them is trusted any more.
