@@ -4,6 +4,7 @@
 
 A plain model says which rows count. PostgreSQL holds those rows, says what each statement does to them, and gives the right answers.
 The same queries are asked after every step, so that caches and views have to follow the changes. It exits with 1 if any answer differs.
+Unless --steps is given, it ends by replacing every worker in turn and asking each replica alone.
 A seed always takes the same steps. With --plant the cluster alone is changed, and it exits with 1 unless that is noticed.
 """
 import argparse
@@ -19,8 +20,9 @@ import time
 
 import psycopg
 
+import parted
 from differ import answer, plain, postgres
-from lab import BINARY, Cluster
+from lab import BINARY, Cluster, until
 
 # The primary key and the options.
 SHAPES = {
@@ -298,6 +300,33 @@ class Run:
         if not (isinstance(got, psycopg.Error) and "eras" in str(got) and place <= self.last_removal):
             self.compare(f"as of {snapshot}: {sql}", got, due)
 
+    def renew(self):
+        """Every worker gets an empty disk in turn. Then each replica answers alone, so that none can hide behind another."""
+        def is_healthy(what):
+            self.compare(f"healthy {what}", [[healthy := self.c.healthy()]], [[True]])
+            return healthy
+
+        parted.fill(self.c)
+        self.c.kill(*self.c.nodes), self.c.start(*self.c.nodes)  # The ledger must then feed the workers from its disk.
+        if not is_healthy("after a restart"):
+            return
+        for node in self.c.nodes:
+            self.c.kill(node), self.c.wipe(node), self.c.start(node)
+            if not is_healthy(f"after {node} was replaced"):
+                return
+        for replica, others in parted.lone_replicas(self.c.state()):
+            self.c.kill(*others)
+            node = next(f"n{n}" for n in range(3) if f"n{n}" not in others)
+            until(lambda: self.c.ask(parted.QUERY, node, cache=False, timeout_ms=10_000)[0] == 200, 60)
+            with self.c.pg(node) as gateway:
+                gateway.execute("SET cache = false")
+                self.compare(f"{replica} alone: {parted.QUERY}", answer(gateway, parted.QUERY), parted.DUE)
+                for sql in ["SELECT * FROM t", *VIEWS]:
+                    self.compare(f"{replica} alone: {sql}", answer(gateway, sql), answer(self.pg, sql))
+            self.c.start(*others)
+            if not is_healthy(f"after {replica} was alone") or self.differences:
+                return
+
     def plant(self):
         """Whether a true history passes, and each of the errors that the cluster alone is then given is noticed."""
         self.readings()
@@ -342,6 +371,8 @@ def main():
             run.check()
             step, steps = run.random.choices(list(weights), list(weights.values()))[0], steps + 1
         run.compare("all rows", *(answer(side, "SELECT * FROM t") for side in (run.gateways[2], reference)))
+        if not args.steps:
+            run.renew()
         print(*cluster.panics(), f"{run.differences} of {run.answers} answers differ, in {steps} steps on {len(cluster.state()['partitions'])} partitions", sep="\n")
         sys.exit(bool(run.differences or cluster.panics()))
 

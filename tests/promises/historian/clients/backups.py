@@ -53,8 +53,13 @@ class Archivist(Client):
         return flag in subprocess.run([self.stage.binary, command, "--help"], capture_output=True, text=True).stdout
 
     def check_an_earlier_backup(self):
-        listed = subprocess.run([self.stage.binary, "restore", "--list", "--from", self.folder], capture_output=True, text=True).stdout
-        if earlier := re.findall(r"snapshot (\d+)", listed)[:-1]:
+        if not self.knows("restore", "--list"):
+            return
+        with self.record.timed("command", promises=[53], what="to list its backups, with the newest one last") as event:
+            done = subprocess.run([self.stage.binary, "restore", "--list", "--from", self.folder], capture_output=True, text=True)
+            listed = re.findall(r"snapshot (\d+)", done.stdout)
+            event.update(ok=not done.returncode and listed[-1:] == [str(self.manifest()["snapshot"])], state=f"{done.returncode}: {done.stdout[-300:]} {done.stderr[-300:]}")
+        if earlier := listed[:-1]:
             self.demand([53], "to keep an earlier backup whole", "restore", "--check", "--snapshot", self.chance.choice(earlier), "--from", self.folder)
 
     def step(self):

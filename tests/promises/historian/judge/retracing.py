@@ -102,15 +102,31 @@ def expiries(world, verdict):
             verdict.check([20, 33], may_bar(made + expiry, event["as_of"], event["query"]["where"]), event, "a look back was refused though no expiry or removal reaches its times")
 
 
+def meets_a_forgotten_district(world, rows, removals, event):
+    """A removal that took a district's last rows does not name it (sql.md, Looking back). It then bars each district that has no row left to clear it."""
+    where, staying = event["query"]["where"], rows["died"] >= world.horizon(event["end"])
+    times = [condition for condition in where if condition[0] == "ts"]
+    named = [district for district in range(len(DISTRICT_SHARES)) if can_be_met([*where, ["district", "=", district]])]
+    cleared = rows["district"][staying & (rows["born"] <= event["as_of"]) & matches(rows, times)]
+
+    def forgets(removal):
+        left = rows["district"][staying & (rows["born"] <= removal.died)]
+        return any(column == "district" and sign == "IN" and not np.isin(list(districts), left).all() for column, sign, districts in removal.where)
+    return not np.isin(named, cleared).all() and any(may_bar([removal], event["as_of"], times) and forgets(removal) for removal in removals)
+
+
 def refusals(world, verdict):
     erasure_s = world.events["trial"][0]["settings"]["erase_within_ms"] / 1000 + SURELY_ERASED_S
     for table in ("archived", "mended", "spread"):
-        removals, doubts = removals_of(world, table), doubts_of(world, table)
+        removals, doubts, rows = removals_of(world, table), doubts_of(world, table), possible_rows(world, table)
         for event in looks_back(world, table):
             if event.get("status") == 410:
                 made, where = made_before(world, removals, doubts, event["end"]), event["query"]["where"]
                 reach = "districts" if may_bar(made, event["as_of"], [condition for condition in where if condition[0] == "ts"]) else "times"
-                verdict.check([20], may_bar(made, event["as_of"], where), event, f"a look back was refused though no removal reaches its {reach}")
+                is_reached = may_bar(made, event["as_of"], where)
+                is_forgotten = not is_reached and meets_a_forgotten_district(world, rows, made, event)
+                verdict.notes["refusals met a forgotten district"] += is_forgotten
+                verdict.check([20], is_reached or is_forgotten, event, f"a look back was refused though no removal reaches its {reach}")
             elif event.get("status") == 200:
                 erased = world.seen.before(event["start"] - erasure_s)
                 verdict.notes["answers looked past an erasure"] += any(event["as_of"] < removal.died <= erased for removal in removals)
