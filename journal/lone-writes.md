@@ -38,10 +38,10 @@ A slow statement that sets keys, a `MERGE` that deletes, a slow `UPDATE` of a ta
 
 ## Figures
 
-One run each of the cases, on a debug build with four cores of a busy machine. The times are those of the whole case, with its loading.
+One run each of the cases, on a release build with four cores of a busy machine. The earlier times are those of the bugs' reports.
 
-| case | before | after |
+| statement | before | after |
 | --- | --- | --- |
-| record/large-upsert-never-ends | no end in 60 s | 15 s |
-| record/update-never-ends-beside-expiry | no end in 90 s | 71 s |
-| owners/erasures-restart-a-large-insert | no end in 70 s | 22 s |
+| record/large-upsert-never-ends | no end in 60 s | 4.0 s |
+| record/update-never-ends-beside-expiry | no end in 90 s | 34 s |
+| owners/erasures-restart-a-large-insert | no end in 70 s | 10 s, and 7 s in a quiet table |
