@@ -8,6 +8,13 @@ broken promise · plain use · D76, D101
 
 **Cause.** Unknown. The journal suspects crates/ingest/src/replica/pacing.rs, where a shard has readers only while their reads end, so a stall ends the pacing.
 
-**Fix.** It is open. This has been proposed: Count a read from its start, and space out the batches whose eight seconds have passed.
+**Fix.** Both suspects are mended. A dashboard or a lookup counts as a reader while it waits for the resolver. Batches whose patience has run out get turns a second apart, and the others a 429. The stall was never reproduced, so nothing shows that those were its cause.
 
-**Test.** The case, which is expected to fail.
+One run of each size followed, with a debug build whose nodes had three cores of a busy machine. Every checked answer was right. **The mark for the p99, which is three times the calm, is still missed with 12 nodes.**
+
+| nodes | bulk rows a second | errors of live requests | the longest, ms | the worst p99, times the calm | bulk batches refused |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 38,000 | 0 | 636 | 1.6 | 0 of 357 |
+| 12 | 85,000 | 0 | 1,382 | 7.1 | 4 of 500 |
+
+**Test.** The benchmark, and `keyed::pace::a_query_counts_as_a_reader_while_it_waits`. The spacing of forced turns has no test of its own.
