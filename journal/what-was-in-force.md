@@ -58,7 +58,7 @@ To send a full table's states early would be cheaper, but replicas must give the
 
 A check once had a 413 from such a join with 256 MiB and 2.3 million periods, and kept no script. With that memory, few groups were answered for 2.3, 3.4 and 4.8 million periods, also after an update, an overlap and new strays. The last size takes passes, and 16 to 76 s on a busy machine.
 So that 413 was not found again, but one of many groups was. Three million with 512 MiB were refused, and now take 42 s in the build for tests.
-With 256 MiB a million groups that span a window's partitions are still a 413, with or without a join, since the gateway's sandbox must merge them.
+With 256 MiB a million groups that span a window's partitions were still a 413, until [they were grouped by a sort](bugs/promises/many-groups-over-a-window-are-refused.md).
 
 ## Measured
 

@@ -2,7 +2,8 @@
 //!
 //! The rows are cut into ranges of whole partitions that fit the cache. If the pass's cost is known, a core
 //! merges a range, evaluates the functions, and filters and aggregates their results, all in one step.
-//! Groups that span partitions are kept in a table for each core, and merged at the end.
+//! Groups that span partitions are kept in a table for each core, and merged at the end. If they do not fit, the
+//! functions' results are sorted by the groups' keys, and grouped range by range.
 //! Any other pass, and a partition that is too large to have in hand, is streamed through a sandbox.
 
 mod joins;
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_sql::{Planner, SandboxedPass, WindowFunctions, WindowPass};
 
+use self::joins::Joins;
 pub use self::passes::Windows;
 use crate::{
     fold::{BatchFold, Cells},
@@ -33,6 +35,39 @@ struct Pass {
     sandboxed: SandboxedPass,
     in_node: Option<Arc<InNode>>,
     independent_keys: usize,
+    /// Given if it needs no sandbox, and has groups with keys that span partitions.
+    by_sorting: Option<Box<BySorting>>,
+}
+
+/// A pass in two steps, of which the second has no limit on its groups.
+struct BySorting {
+    functions: Pass,
+    windowed: Arc<RowFormat>,
+    grouping: Arc<Joins>,
+}
+
+impl BySorting {
+    fn compile(planner: &Planner, pass: &WindowPass, input: &SchemaRef) -> Result<Box<Self>> {
+        let functions = pass.only_functions(input);
+        let windowed = functions.output_schema(input)?;
+        Ok(Box::new(Self {
+            functions: Pass::compile(planner, &functions, input)?,
+            grouping: Joins::compile(planner, pass, &functions, &windowed)?.into(),
+            windowed: RowFormat::new(windowed, &pass.order, None)?.into(),
+        }))
+    }
+
+    async fn run(
+        &self,
+        tree: &Tree,
+        sorted: SortedRows,
+        [input, output]: [&Arc<RowFormat>; 2],
+        note_progress: &NoteProgress,
+    ) -> Result<SortedRows> {
+        let rows =
+            self.functions.in_ranges(tree, sorted, [input, &self.windowed], note_progress).await?;
+        self.grouping.run_by_sorting(tree, rows, [&self.windowed, output], note_progress).await
+    }
 }
 
 /// A pass that needs no sandbox.
@@ -67,9 +102,15 @@ impl Pass {
                 has_spanning_groups,
             }))
         });
+        let in_node = in_node.transpose()?;
+        let may_outgrow =
+            in_node.as_ref().is_some_and(|it| it.has_spanning_groups) && !pass.outputs.is_empty();
         Ok(Self {
             sandboxed: SandboxedPass::new(planner.sandboxed(), pass, input)?,
-            in_node: in_node.transpose()?,
+            by_sorting: may_outgrow
+                .then(|| BySorting::compile(planner, pass, input))
+                .transpose()?,
+            in_node,
             independent_keys: pass.independent_keys(),
         })
     }
@@ -82,23 +123,45 @@ impl Pass {
         [input, output]: &[Arc<RowFormat>; 2],
         note_progress: &NoteProgress,
     ) -> Result<SortedRows> {
+        if let Some(in_node) = self.in_node.as_ref().filter(|it| it.has_spanning_groups)
+            && let Some(copy) = sorted.copy()
+        {
+            match (
+                in_node.spanning_groups(tree, copy, input, note_progress).await,
+                &self.by_sorting,
+            ) {
+                (Ok(Some(groups)), _) => {
+                    let (mut sorter, in_node) =
+                        (Sorter::new(tree, output.clone())?, in_node.clone());
+                    let add = move || {
+                        let (cells, _held) = groups;
+                        sorter.add(&in_node.following.finished(&cells)?).map(|()| sorter)
+                    };
+                    return tree.host.compute(add).await?.finish(|| note_progress()).await;
+                }
+                (Err(error), _) if error.code != Code::TooLarge => return Err(error),
+                (Err(_), Some(steps)) => {
+                    return Box::pin(steps.run(tree, sorted, [input, output], note_progress)).await;
+                }
+                (Ok(None), _) | (Err(_), None) => {}
+            }
+        }
+        self.in_ranges(tree, sorted, [input, output], note_progress).await
+    }
+
+    /// The same by ranges of rows that have no bearing on each other.
+    async fn in_ranges(
+        &self,
+        tree: &Tree,
+        sorted: SortedRows,
+        [input, output]: [&Arc<RowFormat>; 2],
+        note_progress: &NoteProgress,
+    ) -> Result<SortedRows> {
         let Some(in_node) = &self.in_node else {
             return self
                 .stream(tree, sorted.into_rows(&tree.host, input.clone()), output, note_progress)
                 .await;
         };
-        if in_node.has_spanning_groups
-            && let Some(copy) = sorted.copy()
-            && let Some(groups) = in_node.spanning_groups(tree, copy, input, note_progress).await?
-        {
-            let mut sorter = Sorter::new(tree, output.clone())?;
-            let in_node = in_node.clone();
-            let add = move || {
-                let (cells, _held) = groups;
-                sorter.add(&in_node.following.finished(&cells)?).map(|()| sorter)
-            };
-            return tree.host.compute(add).await?.finish(|| note_progress()).await;
-        }
         let (small, large) = ranges_of(tree, sorted, self.independent_keys).await?;
         let first = Sorter::new(tree, output.clone())?;
         let sorters = Arc::new(Sorters { first, idle: Mutex::default() });
@@ -208,7 +271,7 @@ impl InNode {
         Ok(())
     }
 
-    /// All the groups with their memory, unless they or a partition are too large to have in hand.
+    /// All the groups with their memory, unless a partition is too large to have in hand. It fails if they are.
     async fn spanning_groups(
         self: &Arc<Self>,
         tree: &Tree,
@@ -247,14 +310,8 @@ impl InNode {
             }
             Ok(Some((all, grant)))
         };
-        let groups = async {
-            on_all_cores(tree, small, step, note_progress).await?;
-            tree.host.compute(merge).await
-        };
-        match groups.await {
-            Err(error) if error.code == Code::TooLarge => Ok(None),
-            groups => groups,
-        }
+        on_all_cores(tree, small, step, note_progress).await?;
+        tree.host.compute(merge).await
     }
 }
 

@@ -81,11 +81,23 @@ impl Joins {
         let Some(copy) = copy.filter(|_| is_too_large && self.group_keys() > 0) else {
             return outcome;
         };
+        self.run_by_sorting(tree, copy, [input, output], note_progress).await
+    }
+
+    /// The same for more groups than fit the memory.
+    pub async fn run_by_sorting(
+        self: &Arc<Self>,
+        tree: &Tree,
+        sorted: SortedRows,
+        [input, output]: [&Arc<RowFormat>; 2],
+        note_progress: &NoteProgress,
+    ) -> Result<SortedRows> {
         let fields = self.joins.types().iter().map(|it| Field::new("", it.clone(), true));
         let order = Vec::from_iter((0..self.group_keys()).map(|at| (at, SortOptions::default())));
         let pairs =
             &Arc::new(RowFormat::new(Schema::new(Vec::from_iter(fields)).into(), &order, None)?);
-        let sorted = self.carry_out(Task::Join, tree, copy, [input, pairs], note_progress).await?;
+        let sorted =
+            self.carry_out(Task::Join, tree, sorted, [input, pairs], note_progress).await?;
         self.carry_out(Task::Group, tree, sorted, [pairs, output], note_progress).await
     }
 

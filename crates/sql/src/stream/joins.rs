@@ -22,12 +22,17 @@ impl WindowPass {
     /// If it joins its rows to others: a pass that only adds the functions' results. A sandbox has no sides, so the
     /// node does the rest.
     pub fn before_joins(&self, input: &Schema) -> Option<Self> {
-        (!lookups_in(self.later_expressions()).is_empty()).then(|| Self {
+        (!lookups_in(self.later_expressions()).is_empty()).then(|| self.only_functions(input))
+    }
+
+    /// A pass that only adds the functions' results to its input.
+    pub fn only_functions(&self, input: &Schema) -> Self {
+        Self {
             outputs: (0..input.fields().len() + self.calls.len()).map(column).collect(),
             filter: Vec::new(),
             measures: None,
             ..self.clone()
-        })
+        }
     }
 }
 
