@@ -369,7 +369,7 @@ mod tests {
             let column =
                 Column { name: "r".into(), column_type: ColumnType::Double, nullable: true };
             let mut spec = json!(TableSpec::plain("t", vec![column]));
-            spec["primary_key"] = json!({"columns": [0], "version_column": null});
+            spec["primary_key"] = json!({"name": "key", "columns": [0], "version_column": null});
             let mut manifest: Manifest = serde_json::from_value(json!({
                 "cluster": 1, "snapshot": 1, "materialized_views": [], "plain_views": [],
                 "tables": [{"id": 1, "spec": spec, "former_columns": [], "floor": 0, "offsets": {}, "parts": []}],
