@@ -102,7 +102,10 @@ mod tests {
         declared.tightenings += 1;
         let fills =
             declared.fills.get_or_insert(Fills { stamp_column, by_column: BTreeMap::new() });
-        fills.by_column.insert(at, Fill { value: "7".into(), now_micros: 0, zone: "UTC".into() });
+        fills.by_column.insert(
+            at,
+            Fill { value: "7".into(), now_micros: 0, zone: "UTC".into(), is_since_v13: false },
+        );
         for (at, default) in [(at, 7), (stamp_column, spec.present_stamp())] {
             spec.change_rules(at, |it| {
                 it.default = Some(ColumnDefault::Constant(default.to_string()))
