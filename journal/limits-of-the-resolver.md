@@ -36,7 +36,7 @@ A scan of one huge tile looks for its marks in rounds, and each round passes ove
 
 ## Grants
 
-One line for all chores would let two long steps hold up every table's dashboards, so [there are two](../crates/store/src/resolver/grants.rs). Each has 1/16 of the memory, nearly all of it borrowed, and a chore that is alone always runs.
+One line for all chores would let two long steps hold up every table's dashboards, and [so did two](bugs/limits/long-steps-stall-other-keyed-tables.md). So [there is one for each length of step](../crates/store/src/resolver/grants.rs). Each has 1/16 of the memory, nearly all of it borrowed, and a chore that is alone always runs.
 
 ## Deletions
 

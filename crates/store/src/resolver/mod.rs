@@ -53,6 +53,7 @@ pub use self::{
     rivals::{each_version, rivals},
 };
 use self::{
+    grants::Estimate,
     pace::{REST, gather_news},
     proof::Proof,
     rows::Rows,
@@ -152,13 +153,14 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
             sleep(HEAD_START).await;
             continue;
         }
-        let rows = match &chore {
+        let estimate = match &chore {
             Chore::Step(span, removed) => {
-                folder.shard_state.lock().weight_in(*span).saturating_add(removed.retracted_rows)
+                let shard = (&*folder.shard_state.lock(), &*resolver.columns);
+                Estimate::of_step(shard, *span, removed.retracted_rows)
             }
-            _ => 0,
+            _ => Estimate::default(),
         };
-        let grant = folder.context.chores.reserve(rows);
+        let grant = folder.context.chores.reserve(estimate);
         let Some(grant) = folder.removed.run_until_cancelled(grant).await else { break };
         let outcome;
         let work = move |_: &Arc<LocalShard>| {
