@@ -15,7 +15,9 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use tallyfold_model::time::{DAY, HOUR};
 
-use super::{Hour, NAME_SERIES, RepeatedHours, WRITE_OFFSET, hash_of, order::Time};
+use super::{
+    Hour, NAME_SERIES, RepeatedHours, WRITE_OFFSET, clocks::run_forwards, hash_of, order::Time,
+};
 use crate::load::piece::{Piece, Rows};
 
 /// The same rows in pieces that know their [`Turn`], if each series begins with a `first` hour.
@@ -49,6 +51,8 @@ pub(super) struct Repeated {
     pub has_known_series: bool,
     /// See [`super::order::Night::may_share`].
     pub may_share: bool,
+    /// Whether its piece's times [`run_forwards`].
+    pub runs_forwards: bool,
     /// The time in its row's primary key, if that is another column. Only then may rows share this one.
     key_micros: Option<i64>,
 }
@@ -98,12 +102,22 @@ impl Waiting {
             for (column, name, times) in reading.times() {
                 let series = file.series_of(column);
                 let key_time = file.key_time().filter(|&it| it != column);
-                for (nth, micros) in times.filter(|&(nth, _)| reading.is_repeated(nth, &name)) {
+                let times = Vec::from_iter(times.map(|it| (it, reading.is_repeated(it.0, &name))));
+                let clocks = times.iter().map(|&((_, micros), is_repeated)| (micros, is_repeated));
+                let runs_forwards = file.first.is_some_and(|it| run_forwards(clocks, it));
+                for ((nth, micros), _) in times.into_iter().filter(|it| it.1) {
                     let time = reading.time(nth, micros, &name, series.as_deref())?;
                     let (column, has_known_series) = (name.clone(), series.is_some());
                     let key_micros = key_time.and_then(|it| reading.micros(nth, it));
                     let may_share = key_time.is_some() && file.series.is_none();
-                    all.push(Repeated { time, column, has_known_series, may_share, key_micros });
+                    all.push(Repeated {
+                        time,
+                        column,
+                        has_known_series,
+                        may_share,
+                        runs_forwards,
+                        key_micros,
+                    });
                 }
             }
             Ok(all)
@@ -273,6 +287,7 @@ mod tests {
                 column: "ts".into(),
                 has_known_series: true,
                 may_share: false,
+                runs_forwards: false,
                 key_micros,
             };
             count

@@ -6,6 +6,7 @@
 //! as they come. A time that the count would only guess is placed by its neighbours, or refused, for which a [pipe] waits.
 //! Neither way depends on where batches are cut, or on which of them are saved already.
 
+mod clocks;
 mod count;
 mod order;
 mod pipe;

@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::{
     Hour::{self, Earlier, Later},
+    clocks::{Clocks, run_forwards},
     hash_of,
 };
 
@@ -35,6 +36,8 @@ pub struct Night {
     pub has_known_series: bool,
     /// Whether rows of one series may have one instant, as they may a time of receipt.
     pub may_share: bool,
+    /// Whether rows that are not among the `times` have been seen to [`run_forwards`].
+    pub runs_forwards: bool,
     /// For each column that may name a series, a hash of its value beside each time.
     pub labels: Vec<Vec<u64>>,
 }
@@ -99,14 +102,13 @@ impl Night {
     /// and their series has them once and never turns back. Each has an hour if the rows can only be sorted by
     /// instant, and that order leaves it one.
     pub fn lone_times(&self, first: Hour) -> Vec<(usize, Option<Hour>)> {
-        let (mut latest, mut turned, mut lone) = (HashMap::new(), HashSet::new(), HashMap::new());
+        let (mut clocks, mut lone) = (Clocks::default(), HashMap::new());
         // The other hour begins no sooner than at one position, and no later than at the other.
         let (mut soonest, mut last) = (0, usize::MAX);
         let fits_local_order =
             self.times.is_sorted_by(|one, next| first.step(one.micros, next.micros) >= 0);
         for (at, time) in self.times.iter().enumerate().filter(|it| it.1.is_repeated) {
-            let before = latest.insert(time.series, time.micros).unwrap_or(time.micros);
-            turned.extend((first.step(before, time.micros) < 0).then_some(time.series));
+            clocks.note(*time, first, self.may_share);
             match lone.remove(&(time.series, time.micros)) {
                 Some(twin) if !self.may_share => {
                     (soonest, last) = (soonest.max(twin + 1), last.min(at));
@@ -114,8 +116,9 @@ impl Night {
                 _ => _ = lone.insert((time.series, time.micros), at),
             }
         }
-        let has_both_hours = soonest > 0 || !turned.is_empty();
-        lone.retain(|(series, _), _| has_both_hours && !turned.contains(series));
+        let times = self.times.iter().map(|it| (it.micros, it.is_repeated));
+        let forwards = self.runs_forwards || run_forwards(times, first);
+        lone.retain(|&(series, _), _| clocks.leave_open(series, forwards));
         for at in 1..self.times.len() {
             let goes_back =
                 |from, to| first.step(self.instant(at - 1, from), self.instant(at, to)) < 0;
@@ -227,6 +230,11 @@ mod tests {
             ("a200 a200 b200 b200 c200", "?"),
             ("a200 a200 a215 a230 a230", "?"),
             ("a100 a200 a300 b100 b200 b300", ""),
+            ("a200 a230 b230 a200 b200 a230", "EL"),
+            ("a200 a230 a200 a230 b230 b200", "??"),
+            ("a230 a230 a200", "?"),
+            ("a230 b230 a200 b200 a130 b130", ""),
+            ("a130 a230 a200", "??"),
         ] {
             let mut lone = night(rows, true).lone_times(Earlier);
             lone.sort_by_key(|it| it.0);

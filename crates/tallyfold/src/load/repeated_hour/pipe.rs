@@ -1,7 +1,8 @@
 //! Holds a pipe's rows back while the hour that the count has given one of them may still prove a guess.
 //!
-//! A time is *lone* until its series has it again, or turns its clock back. A pipe cannot be read ahead, so the pieces from the first lone
-//! time on wait until the night has passed. The night is then judged as a file's is, but only to refuse.
+//! A time is *lone* until its series has it again, or turns its clock back. A pipe cannot be read ahead, so the
+//! pieces from the first lone time on wait until the night has passed. The night is then judged as a file's is, but
+//! only to refuse.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -9,7 +10,7 @@ use anyhow::{Result, bail};
 use futures::{Stream, StreamExt, stream};
 use tallyfold_model::time::DAY;
 
-use super::{Hour, Turn, WRITE_OFFSET, order::Night};
+use super::{Hour, Turn, WRITE_OFFSET, clocks::Clocks, order::Night};
 use crate::load::piece::Piece;
 
 /// A night has passed once a piece has a repeated time in fewer than one of so many rows. That bounds the rows that
@@ -19,12 +20,15 @@ const PASSED_AT_ONE_IN: u64 = 4;
 /// The repeated times so far, by their columns.
 #[derive(Default)]
 struct Nights {
-    all: Vec<(String, Night)>,
-    /// The place of each lone time that has not been judged, by its night, series and value.
-    lone: HashMap<(usize, u64, i64), u64>,
-    /// The latest time of each night and series, or nothing once its clock has turned back.
-    clocks: HashMap<(usize, u64), Option<i64>>,
+    all: Vec<(String, Night, Clocks)>,
+    /// The place of each lone time that has not been judged.
+    lone: HashMap<Key, u64>,
+    /// The same in the order of their places, among others that have since come again.
+    waiting: VecDeque<(Key, u64)>,
 }
+
+/// A time's night, series and value.
+type Key = (usize, u64, i64);
 
 /// The same outcomes of a pipe's pieces, each as soon as its hours are sure. If one is not, the last is a refusal.
 pub fn held_back<T>(
@@ -47,7 +51,7 @@ pub fn held_back<T>(
             return stream::iter(vec![outcome.filter(Result::is_err).unwrap_or(Err(refusal))]);
         }
         held.extend(outcome.map(|it| (end, it)));
-        let sure_before = nights.lone.values().copied().min().unwrap_or(u64::MAX);
+        let sure_before = nights.waiting.front().map_or(u64::MAX, |it| it.1);
         let sure = held.partition_point(|(end, _)| *end <= sure_before);
         stream::iter(Vec::from_iter(held.drain(..sure).map(|(_, outcome)| outcome)))
     })
@@ -56,7 +60,9 @@ pub fn held_back<T>(
 impl Nights {
     /// Says how many repeated times a piece has.
     fn note(&mut self, turn: &Turn) -> u64 {
-        for repeated in turn.repeated().iter().filter(|it| it.has_known_series) {
+        let mut known = Vec::from_iter(turn.repeated().iter().filter(|it| it.has_known_series));
+        known.sort_by_key(|it| it.time.place);
+        for repeated in known {
             let (time, column) = (repeated.time, &repeated.column);
             let is_near = |it: &Night| it.times[0].micros.abs_diff(time.micros) < DAY as u64;
             let at = self.all.iter().rposition(|it| it.0 == *column && is_near(&it.1));
@@ -64,25 +70,38 @@ impl Nights {
                 // Among repeated times alone, any shift that is long enough gives the same order.
                 let night =
                     Night { shift_micros: DAY, may_share: repeated.may_share, ..Night::default() };
-                self.all.push((column.clone(), night));
+                self.all.push((column.clone(), night, Clocks::default()));
                 self.all.len() - 1
             });
-            self.all[at].1.times.push(time);
-            if self.lone.remove(&(at, time.series, time.micros)).is_none() {
-                self.lone.insert((at, time.series, time.micros), time.place);
+            let (_, night, clocks) = &mut self.all[at];
+            night.times.push(time);
+            night.runs_forwards |= repeated.runs_forwards;
+            clocks.note(time, turn.first(), night.may_share);
+            let key = (at, time.series, time.micros);
+            if self.lone.remove(&key).is_none() {
+                self.lone.insert(key, time.place);
+                self.waiting.push_back((key, time.place));
             }
-            let clock = self.clocks.entry((at, time.series)).or_insert(Some(time.micros));
-            let goes_on = clock.is_some_and(|it| turn.first().step(it, time.micros) >= 0);
-            *clock = goes_on.then_some(time.micros);
         }
-        self.lone.retain(|&(at, series, _), _| self.clocks[&(at, series)].is_some());
         turn.repeated().len() as u64
     }
 
     /// Fails if a lone time before some place may lie in the other hour than the `first`.
     fn judge(&mut self, first: Hour, before: u64) -> Result<()> {
-        let due = HashMap::<_, _>::from_iter(self.lone.extract_if(|_, place| *place < before));
-        for (at, (_, night)) in self.all.iter().enumerate() {
+        // Only a time that its night leaves open is worth another pass over all of that night.
+        let mut due = HashMap::new();
+        while let Some(&(key @ (at, series, _), place)) = self.waiting.front() {
+            let (_, night, clocks) = &self.all[at];
+            if self.lone.get(&key) == Some(&place) {
+                if before <= place && !clocks.has_turned(series) {
+                    break;
+                }
+                self.lone.remove(&key);
+                due.extend(clocks.leave_open(series, night.runs_forwards).then_some((key, place)));
+            }
+            self.waiting.pop_front();
+        }
+        for (at, (_, night, _)) in self.all.iter().enumerate() {
             if !due.keys().any(|it| it.0 == at) {
                 continue;
             }
