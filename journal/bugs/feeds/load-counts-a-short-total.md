@@ -8,8 +8,8 @@
 
 **Fix.** A first or last row that is the exact sum of three or more others stops the load, whatever its label. So does a sum of two with four significant digits. No word was added. The cost is that a tiny file such as 1, 1, 2, 4 needs `--keep-totals`, which the message names.
 
-A sum of two small numbers was still saved at first. It now stops the load if its row has a text of its own, so a file such as `a,1`, `b,1`, `c,2` needs the flag too.
+For a while a sum of two small numbers stopped the load if its row had a text of its own. That [refused ordinary files](load-takes-a-count-of-two-for-a-total.md), and was undone.
 
-**What stays open** is a total that is 3/2 of its larger term, as in 1, 2, 3 or 10, 20, 30 (`feeds/load-counts-a-total-that-counts-up`). `a,1`, `b,2`, `Both,3` differs from three numbered rows only in what a word means. A rule by the label's length or spaces was considered, and would refuse `one`, `two`, `three`.
+**What stays open** is a total of two small numbers under an unknown label (`feeds/load-counts-a-total-of-two`, `feeds/load-counts-a-total-that-counts-up`). `a,3`, `b,5`, `Both,8` differs from three readings only in what a word means. A rule by the label's length or spaces was considered, and would refuse `one`, `two`, `three`.
 
-**Test.** The case, `feeds/load-counts-a-total-of-two`, and `load::exports::a_total_is_not_saved_as_a_reading` in `end_to_end`.
+**Test.** The case, and `load::exports::a_total_is_not_saved_as_a_reading` in `end_to_end`.

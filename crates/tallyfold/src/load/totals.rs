@@ -1,7 +1,7 @@
 //! A line of totals below or above a table, which fits its columns and would double their sums.
 //!
-//! In a small file a reading may be the sum of those above it by chance. So a sum of two counts only if it is too
-//! exact for that, if its row lacks the others' time, or if it has a text of its own and the rows do not count 1, 2, 3.
+//! In a small file a reading may be the sum of those above it by chance, as in 1, 2, 3. So a sum of
+//! two counts only if it is too exact for that, or if its row is labelled or lacks the others' time.
 
 use anyhow::{Result, bail, ensure};
 use arrow::{
@@ -68,8 +68,6 @@ struct Sum {
     /// How far it is off, as a part of itself.
     error: f64,
     is_largest: bool,
-    /// Whether it is as far above the largest as that is above the rest, as in 1, 2, 3.
-    counts_on: bool,
 }
 
 /// Fails if a new file's first row would be taken for a total if it stood below the others. Of a long file
@@ -150,9 +148,7 @@ impl Totals {
                     let (error, terms) = ((above.sum - value) / value, above.terms);
                     let may_have_rest = are_missing && is_largest && (-1.0..0.0).contains(&error);
                     let error = if may_have_rest { 0.0 } else { error.abs() };
-                    let counts_on =
-                        (value.abs() - 1.5 * above.largest).abs() <= 1e-9 * above.largest;
-                    let sum = Sum { row, column, value, terms, error, is_largest, counts_on };
+                    let sum = Sum { row, column, value, terms, error, is_largest };
                     sums.extend((error <= 0.01).then_some(sum));
                     above.largest = above.largest.max(value.abs());
                 }
@@ -188,8 +184,7 @@ impl Totals {
             && has_own(DataType::is_numeric);
         let is_no_chance = exact().any(|it| {
             let is_short_id = may_be_id && it.column == 0 && it.terms < FEWEST_TERMS_OF_AN_ID;
-            let has_enough_terms = it.terms >= 3 || it.terms == 2 && has_own_text && !it.counts_on;
-            has_enough_terms && it.is_largest && !is_short_id
+            it.terms >= 3 && it.is_largest && !is_short_id
                 || it.terms >= 2 && significant_digits(it.value) >= 4
         });
         // To the left of its sums, a total has no name, no time, or the time at which the table begins.
