@@ -418,6 +418,9 @@ fn body_of(response: Response<Bytes>) -> Result<Bytes, Failure> {
     }
 
     let status = response.status();
+    if let Some(place) = response.headers().get("location").filter(|_| status.is_redirection()) {
+        return Err(Failure::Malformed(format!("{status} to {place:?}, which cannot be followed")));
+    }
     let body = response.into_body();
     if status.is_success() {
         return Ok(body);

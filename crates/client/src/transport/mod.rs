@@ -23,6 +23,11 @@ use percent_encoding::percent_decode_str;
 use reqwest::Url;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::rustls::ClientConfig;
+use tower_http::follow_redirect::FollowRedirect;
+use tower_http::follow_redirect::policy::{
+    Action, Attempt, FilterCredentials, Limited, Policy, PolicyExt, clone_body_fn, redirect_fn,
+};
+use tower_service::Service;
 
 use self::socket::{Connector, LastMoved};
 use crate::Failure;
@@ -132,8 +137,8 @@ impl Transport {
         body: Bytes,
     ) -> Result<Request<Full<Bytes>>, Failure> {
         let mut url = Url::parse(url).map_err(unanswered)?;
-        let login = url.password().map(|password| {
-            let login = format!("{}:{password}", url.username());
+        let login = (!url.username().is_empty() || url.password().is_some()).then(|| {
+            let login = format!("{}:{}", url.username(), url.password().unwrap_or_default());
             format!("Basic {}", BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&login))))
         });
         url.set_username("").and(url.set_password(None)).ok();
@@ -146,7 +151,8 @@ impl Transport {
     }
 
     async fn carry(&self, request: Request<Full<Bytes>>) -> Result<Response<Bytes>, Failure> {
-        let (head, body) = self.pool.request(request).await.map_err(unanswered)?.into_parts();
+        let reply = FollowRedirect::with_policy(self.pool.clone(), redirects()).call(request);
+        let (head, body) = reply.await.map_err(unanswered)?.into_parts();
         Ok(Response::from_parts(head, body.collect().await.map_err(unanswered)?.to_bytes()))
     }
 
@@ -157,6 +163,21 @@ impl Transport {
     ) -> Result<Response<Bytes>, Failure> {
         timeout(time, self.carry(request)).await.map_err(|_| timed_out())?
     }
+}
+
+/// A token or a login goes only to the same origin. A write is never turned into a read, whose reply might pass for
+/// the write's.
+fn redirects() -> impl Policy<Full<Bytes>, legacy::Error> + Clone {
+    let same_method = redirect_fn(|it: &Attempt| {
+        Ok(if it.method() == it.previous_method() { Action::Follow } else { Action::Stop })
+    });
+    // An extension tells the timer which connection carries the request.
+    let credentials = FilterCredentials::new().keep_all_extensions();
+    let body = clone_body_fn(|it: &Full<Bytes>| Some(it.clone()));
+    Limited::default()
+        .and::<_, Full<Bytes>, legacy::Error>(same_method)
+        .and::<_, Full<Bytes>, legacy::Error>(credentials)
+        .and::<_, Full<Bytes>, legacy::Error>(body)
 }
 
 /// Returns once nothing has moved for so long.

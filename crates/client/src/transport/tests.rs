@@ -1,8 +1,10 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::sleep;
 
 use crate::{Client, Failure};
@@ -59,4 +61,48 @@ async fn a_healthy_node_is_given_longer_at_the_next_try() {
     let behind_a_tunnel = node(Duration::ZERO, 3 * PATIENCE).with_patience(2 * PATIENCE).watched();
     assert!(upload(&behind_a_tunnel, 1).await.is_err());
     upload(&behind_a_tunnel, 1).await.unwrap();
+}
+
+/// A node that gives every request one reply, and the heads of those requests.
+async fn node_that_says(reply: String) -> (String, Arc<Mutex<Vec<String>>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, heads) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(Vec::new())));
+    let seen = heads.clone();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let (mut stream, mut head) = (BufReader::new(stream), String::new());
+            while stream.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+            if head.starts_with("POST") {
+                head.push(stream.read_u8().await.unwrap().into());
+            }
+            seen.lock().push(head);
+            let reply =
+                format!("HTTP/1.1 {reply}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+            stream.write_all(reply.as_bytes()).await.unwrap();
+        }
+    });
+    (address.to_string(), heads)
+}
+
+#[tokio::test]
+async fn a_redirect_keeps_the_body_and_leaves_the_login_at_its_origin() {
+    let (node, at_node) = node_that_says("200 OK".into()).await;
+    let (proxy, at_proxy) = node_that_says(format!("308 \r\nlocation: http://{node}/a")).await;
+    Client::new(&format!("http://key@{proxy}")).post("/a", &7).await.unwrap();
+    assert!(at_proxy.lock()[0].contains("authorization: Basic a2V5Og=="));
+    let request = at_node.lock()[0].clone();
+    assert!(request.ends_with('7') && !request.contains("authorization"), "{request}");
+
+    let (proxy, _) = node_that_says(format!("302 \r\nlocation: http://{node}/a")).await;
+    Client::new(&proxy).get("/a").await.unwrap();
+    let failure = Client::new(&proxy).post("/a", &7).await.unwrap_err().to_string();
+    assert!(failure.contains("302") && failure.contains(&node), "{failure}");
+}
+
+#[tokio::test]
+async fn a_circle_of_redirects_keeps_the_login_and_ends() {
+    let (proxy, heads) = node_that_says("307 \r\nlocation: /a".into()).await;
+    let outcome = Client::new(&format!("http://key@{proxy}")).get("/a").await;
+    assert!(matches!(outcome, Err(Failure::Malformed(_))));
+    assert!(heads.lock()[1].contains("authorization"));
 }
