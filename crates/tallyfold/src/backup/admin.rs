@@ -7,16 +7,18 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::Serialize;
+use serde_json::json;
 use tallyfold_backup::Inventory;
-use tallyfold_client::{Client, Failure, Gateways, QueryRequest};
+use tallyfold_client::{Client, Failure, Gateways};
 use tallyfold_model::Version;
 
 use crate::connect::{self, Connection};
 
 /// This is longer than a gateway takes to try three workers in turn.
 const JOB_PATIENCE: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(4);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Admin {
     connection: Connection,
@@ -56,11 +58,19 @@ impl Admin {
         try_join_all(self.connection.clients.iter().map(check)).await.map(drop)
     }
 
-    /// Runs a statement, at most once.
+    /// Runs a statement, at most once. One without a reply may still be on its way, and must not arrive after later
+    /// ones. So its `request_id` is then used up at each gateway that answers.
     pub async fn execute(&self, sql: &str) -> Result<()> {
-        let request = QueryRequest::new(sql);
-        let ask = async |to: &Client| to.watched().ask_unparsed(&request).await;
-        self.connection.request_once(ask).await.map(drop)
+        let id = format!("{:x}", rand::random::<u128>());
+        let ask = async |to: Client, sql: &str| {
+            to.post("/v1/query", &json!({"sql": sql, "request_id": id})).await
+        };
+        let outcome = self.connection.request_once(async |to| ask(to.watched(), sql).await).await;
+        if outcome.as_ref().is_err_and(|it| it.downcast_ref().is_none_or(Failure::is_retryable)) {
+            let gateways = self.connection.clients.iter().map(|it| it.with_timeout(FENCE_TIMEOUT));
+            join_all(gateways.map(|to| ask(to, "SELECT 1"))).await;
+        }
+        outcome.map(drop)
     }
 
     /// Posts what is safe to repeat.
