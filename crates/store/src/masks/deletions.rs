@@ -3,13 +3,17 @@
 //! Hundreds of deletions may await their erasure, and a mask for each would not fit into the cache. So a tile has one
 //! mask for all but the newest few. Those have their own, since reads of the last snapshots and deltas need them apart.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use roaring::RoaringBitmap;
-use tallyfold_codec::Tile;
+use tallyfold_codec::{Condition, Tile};
 use tallyfold_model::{Result, Span};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::any_of::any_of;
 use crate::{
     blocks::{OpenBlock, Request},
     cache::{DeletionId, Subject},
@@ -49,12 +53,14 @@ pub fn deleted(
             filters.retain(|filter| !known.deletions.contains(&filter.id()));
             rows = known.rows.clone();
             let older = Vec::from_iter(filters.drain(..filters.len().saturating_sub(NEWEST)));
-            for filter in &older {
+            let mut untried = Vec::new();
+            for &filter in &older {
                 match cache.take::<RoaringBitmap>(&own(filter)) {
                     Some(cached) => rows |= &*cached,
-                    None => rows |= matching(filter, block, tile)?,
+                    None => untried.push(&**filter),
                 }
             }
+            rows |= matching(&untried, block, tile)?;
             if !older.is_empty() {
                 let all = older.iter().map(|it| it.id()).chain(known.deletions.iter().copied());
                 let mut joined =
@@ -67,7 +73,7 @@ pub fn deleted(
     }
     for filter in filters {
         rows |= &*cache.get_or_make(own(filter), || {
-            let rows = matching(filter, block, tile)?;
+            let rows = matching(&[filter], block, tile)?;
             let bytes = rows.serialized_size();
             Ok((rows, bytes))
         })?;
@@ -83,19 +89,27 @@ fn shared(folder: &Folder, deletions: BTreeSet<DeletionId>) -> Result<Arc<BTreeS
     folder.context.cache.get_or_make(subject, || Ok((deletions, name.len())))
 }
 
-/// Tries a deletion on all the rows of a tile, whichever batches the scan wants, since others share the result.
-fn matching(filter: &Filter, block: &OpenBlock, tile: &Tile) -> Result<RoaringBitmap> {
-    let batches = block.batches.iter().flatten();
-    let is_reached = Vec::from_iter(batches.map(|(batch, _)| batch.snapshot <= filter.through()));
-    let mut matches = filter.matches()?;
-    if is_reached.contains(&false) {
-        matches = row_by_row(matches);
+/// Tries some deletions on all the rows of a tile, whichever batches the scan wants, since others share the result.
+/// Those that read the same columns of the same batches take one pass together.
+fn matching(filters: &[&Filter], block: &OpenBlock, tile: &Tile) -> Result<RoaringBitmap> {
+    let mut passes = BTreeMap::<_, Vec<Condition>>::new();
+    for filter in filters {
+        let batches = block.batches.iter().flatten();
+        let is_reached = Vec::from_iter(batches.map(|it| it.0.snapshot <= filter.through()));
+        let matches = filter.matches()?;
+        passes.entry((is_reached, matches.test.columns().to_vec())).or_default().push(matches);
     }
     let mut rows = RoaringBitmap::new();
-    let mut tile = tile.reopened(Some(&is_reached), &[matches])?;
-    while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
-        for run in tile.next_slice(usize::MAX)?.positions()?.chunk_by(|a, b| a + 1 == *b) {
-            rows.insert_range(run[0]..=run[run.len() - 1]);
+    for ((is_reached, columns), conditions) in passes {
+        let mut matches = any_of(columns, conditions);
+        if is_reached.contains(&false) {
+            matches = row_by_row(matches);
+        }
+        let mut tile = tile.reopened(Some(&is_reached), &[matches])?;
+        while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
+            for run in tile.next_slice(usize::MAX)?.positions()?.chunk_by(|a, b| a + 1 == *b) {
+                rows.insert_range(run[0]..=run[run.len() - 1]);
+            }
         }
     }
     rows.optimize();

@@ -4,6 +4,7 @@
 //! which are looked up by their keys. Either way the tile is given a mask, and its reader sees only the rows
 //! that count. Its totals are mended by a [`patch`].
 
+mod any_of;
 mod deletions;
 mod losers;
 mod patch;
