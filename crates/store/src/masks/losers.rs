@@ -32,6 +32,8 @@ const CACHED_COPY_ROWS: usize = 1024;
 const NARROW: usize = 32;
 /// unless so many such reads have come before it.
 const NARROW_READS_WORTH_ALL: u32 = 2;
+/// A lookup makes the mask of a whole tile only if that may take at most about so many rounds.
+const FEW_ROUNDS: usize = 8;
 
 /// The losers of all the batches of a tile.
 struct Losers {
@@ -66,6 +68,10 @@ impl Masks {
         conditions.filter(|it| it.test.columns() == [column]).find_map(|it| it.range.as_ref())
     }
 
+    fn has_timeless_key(&self) -> bool {
+        self.request.selection.key.as_ref().is_some_and(|key| key.time.is_none())
+    }
+
     /// At least those losers at the selection's snapshot that the request would read.
     pub(super) fn losers(&self, tile: &Tile) -> Result<RoaringBitmap> {
         let (at, folder) = (self.as_of(), &self.request.shard.folder);
@@ -85,10 +91,18 @@ impl Masks {
         let known = known.and_then(|known| Some((self.changed_batches(tile, &known)?, known)));
         let is_narrow =
             self.named_series().is_some() && tile.series() * NARROW < tile.series_in_block();
+        // The mask of a very large batch takes many rounds, which a lookup of a few keys must not pay for.
+        let held_rows = folder.context.config.held_rows();
+        let is_few = |it: &RangeInclusive<i64>| it.end().abs_diff(*it.start()) < held_rows as u64;
+        let is_lookup =
+            tile.rows() / FEW_ROUNDS > held_rows && self.named_series().is_some_and(is_few);
         let reads = (folder.shard, Subject::NarrowReads(place.0, place.1));
         let losers = match known {
             Some((changed, known)) if changed.is_empty() => known,
-            None if is_narrow && !cache.is_worth_making(reads, NARROW_READS_WORTH_ALL)? => {
+            None if is_lookup && self.has_timeless_key() => return self.losers_of_read_rows(tile),
+            None if (is_narrow || is_lookup)
+                && !cache.is_worth_making(reads, NARROW_READS_WORTH_ALL)? =>
+            {
                 return self.losers_of_read_rows(tile);
             }
             known => {
@@ -203,7 +217,7 @@ impl Masks {
     ) -> Result<()> {
         let by_batch = vec![None; self.batches().len()];
         let (mut round, mut count) = (TileMarks { masks: self, tile, by_batch, series }, 0);
-        let keys = LazyCell::new(|| self.keys_in(tile));
+        let keys = LazyCell::new(|| self.keys_in(tile, series));
         for at in self.places_in(tile) {
             let (batch, role) = self.batches()[at];
             let (mut piece, mut next) = first_piece(batch, role)?;
@@ -225,8 +239,13 @@ impl Masks {
         visit(&round)
     }
 
-    /// A range that has the keys of a tile's rows. A large batch lies in many tiles, each with some of its times.
-    fn keys_in(&self, tile: &Tile) -> RangeInclusive<Key> {
+    /// A range that has the keys of a tile's rows, or of those of some series. A large batch lies in many tiles, each
+    /// with some of its times.
+    fn keys_in(&self, tile: &Tile, series: Option<&RangeInclusive<i64>>) -> RangeInclusive<Key> {
+        if let Some(series) = series.filter(|_| self.has_timeless_key()) {
+            let key = |&id: &i64| Key { time: 0, series: i128::from(id).into() };
+            return key(series.start())..=key(series.end());
+        }
         let column = self.request.selection.key.as_ref().and_then(|key| key.time);
         let times = column.and_then(|column| tile.by_tick(column).ok()?);
         let times = times.map_or(Vec::new(), |it| times_of(Some(it), tile.batches().len()));

@@ -118,6 +118,30 @@ async fn the_marks_of_a_large_batch_lie_in_small_pages() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lookup_in_a_large_batch_reads_only_the_marks_of_its_keys() {
+    let ((_, replica), mut model) = (start(32 << 10).await, Model::new(&[METER], None));
+    let meters = Vec::from_iter(scattered(6000).map(|(meter, time)| (meter - 500_000_000, time)));
+    save(&mut model, &replica, meters.iter().chain(&meters).copied()).await;
+    save(&mut model, &replica, meters.iter().step_by(3).copied()).await;
+    resolve(&model, &replica).await;
+    rest().await;
+    let (reader, winners) =
+        (replica.reader(&model, model.newest).await.unwrap(), model.winners(model.newest));
+    let copied_bytes = model.batches.iter().map(|it| it.copy.len() as u64).sum::<u64>();
+    let listed_bytes = sizes_of_list(&replica).iter().sum::<u64>();
+    for (meter, _) in meters.into_iter().step_by(61) {
+        let (span, before) = (Span::through(model.newest), replica.machine.read_bytes());
+        let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![VALUE] };
+        let only = vec![tallyfold_codec::Condition::within(METER, meter..=meter)];
+        let found = values(reader.scan_where(scan, &model.table.spec.arrow_schema(), only));
+        let wanted = winners.keys().filter(|row| row.meter == meter).map(|row| row.value);
+        assert_eq!(found.unwrap(), Vec::from_iter(wanted));
+        let read_bytes = replica.machine.read_bytes() - before;
+        assert!(read_bytes < copied_bytes + listed_bytes / 2, "{read_bytes} of {listed_bytes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_feed_in_no_order_does_not_have_its_history_searched_for_each_batch() {
     let ((mut model, replica), random) = (start(1 << 20).await, &mut Random::seed_from_u64(0));
     let mut keys = Vec::from_iter((0..10_000).map(|nth| (nth % 1000, nth / 1000)));
