@@ -166,6 +166,10 @@ async fn round_trip(node: &Node, incarnation: &Incarnation) -> Option<Duration> 
     let times = join_all(others.into_iter().map(|other| quickest_answer(node, other))).await;
     let mut times = Vec::from_iter(times.into_iter().flatten());
     times.sort_unstable();
+    // A replica that makes way for another lease stays sound, so without a leader a bare quorum is measure enough.
+    let has_quorum = times.len() >= voters.len() / 2;
+    let is_stranded = incarnation.is_sound() && !incarnation.is_in_touch();
+    let needed = if has_quorum && is_stranded { needed.min(times.len()) } else { needed };
     // An empty log names no voters, but its replica must hear about half of the others all the same.
     let nth = if voters.is_empty() { times.len() / 2 } else { needed.checked_sub(1)? };
     times.get(nth).copied()

@@ -97,6 +97,19 @@ async fn one_voter_may_fail_just_as_the_others_shorten_their_leases() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bare_majority_goes_on_when_its_links_turn_slow() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed, 3, 3, |_| {}).await;
+        cluster.save(0, 0..2).await;
+        cluster.kill(1 + seed as u32 % 2);
+        sleep(ms(5_000)).await;
+        cluster.network.set_weather(Weather { delay: ms(350)..=ms(350), ..Weather::default() });
+        sleep(ms(30_000)).await;
+        cluster.save(0, 2..4).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_worker_and_a_wiped_voter_find_their_cluster_over_slow_links() {
     let mut cluster = Cluster::new(0, 4, 3, |_| {}).await;
     cluster.network.set_weather(Weather { delay: ms(400)..=ms(400), ..Weather::default() });

@@ -6,16 +6,16 @@ use std::ops::ControlFlow;
 
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{BinaryOperator, DataType, Expr, FunctionArg, FunctionArguments},
+    sql::sqlparser::ast::{Array, BinaryOperator, DataType, Expr, FunctionArg, FunctionArguments},
 };
 use tallyfold_model::{Declared, Version};
 
 use super::{
     calls::{in_places, with_arguments},
     casts::written_cast,
-    fields, is_any_numeric, number,
+    fields, is_any_numeric,
     numerals::is_tiny,
-    parts_of,
+    parts_of, quantifiers,
     rows::{SHORTEST_SET, joined},
     sql_of,
 };
@@ -72,31 +72,14 @@ pub(crate) fn respell_version_12(text: &mut impl WalkMut) {
 
 fn as_version_12_read(expr: &Expr) -> Option<Expr> {
     match expr {
-        // It compared the value with each item by itself.
-        Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
-            let (Expr::Array(items), is_any) = (&**right, matches!(expr, Expr::AnyOp { .. }))
-            else {
-                return None;
-            };
-            let list = Some(items.elem.clone()).filter(|it| !it.is_empty())?;
-            if *compare_op == if is_any { BinaryOperator::Eq } else { BinaryOperator::NotEq } {
-                return Some(Expr::InList { expr: left.clone(), list, negated: !is_any });
-            }
-            let compared = |right: Expr| Expr::BinaryOp {
-                left: left.clone(),
-                op: compare_op.clone(),
-                right: right.into(),
-            };
-            let between = if is_any { BinaryOperator::Or } else { BinaryOperator::And };
-            Some(Expr::Nested(joined(list.into_iter().map(compared).collect(), &between).into()))
-        }
+        Expr::AnyOp { .. } | Expr::AllOp { .. } => with_each_item_apart(expr.clone()),
+        // It read such a number as a double, which a cast of an unquoted one then rounded to 0.
         Expr::Cast { expr: value, data_type, .. }
             if is_any_numeric(data_type) && is_tiny(value) =>
         {
-            Some(match sql_of(&**value).contains('\'') {
-                true => written_cast(Expr::clone(value), DataType::Float8),
-                false => written_cast(number("0"), data_type.clone()),
-            })
+            let double = written_cast(Expr::clone(value), DataType::Float8);
+            let is_quoted = sql_of(&**value).contains('\'');
+            Some(if is_quoted { double } else { written_cast(double, data_type.clone()) })
         }
         // It knew the options by their types, whatever their names.
         Expr::Function(call) if parts_of(&call.name).last()? == "time_bucket" => {
@@ -109,9 +92,38 @@ fn as_version_12_read(expr: &Expr) -> Option<Expr> {
     }
 }
 
+/// Version 12 compared a value with each listed item by itself.
+fn with_each_item_apart(mut test: Expr) -> Option<Expr> {
+    quantifiers::prepare(&mut test).ok()?;
+    let is_any = matches!(test, Expr::AnyOp { .. });
+    let (Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right }) =
+        test
+    else {
+        return None;
+    };
+    let Expr::Array(Array { elem: mut list, .. }) = *right else { return None };
+    list.first()?;
+    // A cast of the array has just become one of each item.
+    list.iter_mut().for_each(respell_version_12);
+    if compare_op == if is_any { BinaryOperator::Eq } else { BinaryOperator::NotEq } {
+        // It took rows for records there, as this version does.
+        return (!is_row(&left)).then_some(Expr::InList { expr: left, list, negated: !is_any });
+    }
+    let compared = |right: Expr| Expr::BinaryOp {
+        left: left.clone(),
+        op: compare_op.clone(),
+        right: right.into(),
+    };
+    let between = if is_any { BinaryOperator::Or } else { BinaryOperator::And };
+    Some(Expr::Nested(joined(list.into_iter().map(compared).collect(), &between).into()))
+}
+
+fn is_row(value: &Expr) -> bool {
+    matches!(value, Expr::Tuple(_)) || fields(value).is_some()
+}
+
 /// The name of an expression's form, if version 12 types some of that form otherwise.
 fn retyped_form(expr: &Expr) -> Option<&'static str> {
-    let is_row = |value: &Expr| matches!(value, Expr::Tuple(_)) || fields(value).is_some();
     let is_named = |argument: &FunctionArg| !matches!(argument, FunctionArg::Unnamed(_));
     match expr {
         Expr::AnyOp { .. }
@@ -144,8 +156,9 @@ mod tests {
     fn an_older_fill_keeps_its_meaning() {
         for (text, meant) in [
             ("(n, n) < ALL (ARRAY[(1, NULL)])", "((n, n) < (1, NULL))"),
-            ("n <> ALL (ARRAY[1, '2'])", "n NOT IN (1, '2')"),
-            ("x + 1e-40::numeric", "x + CAST(0 AS NUMERIC)"),
+            ("(n, m) = ANY (ARRAY[(1, 2)])", "(n, m) = ANY (ARRAY[(1, 2)])"),
+            ("n <> ALL ((ARRAY[1, '2']))", "n NOT IN (1, '2')"),
+            ("x + 1e-40::numeric", "x + CAST(CAST(1e-40 AS FLOAT8) AS NUMERIC)"),
             ("time_bucket('1 day', ts, origin => 'CET')", "time_bucket('1 day', ts, 'CET')"),
         ] {
             let mut value = parse_expr(text).unwrap();
