@@ -35,7 +35,7 @@ pub mod results {
 
     /// Larger results are streamed to their clients, and not kept.
     pub const LARGEST_RESULT_BYTES: usize = 2 << 20;
-    /// A refresh that takes this long may be waiting for a partition, or for a call that was lost. The
+    /// A refresh that has had no reply for this long may be waiting for a partition, or for a call that was lost. The
     /// statements behind it then run by themselves, each with its own timeout and `on_unreachable`.
     pub const LONGEST_SHARED: Duration = Duration::from_secs(2);
     /// An entry keeps its rows in so many formats at most.

@@ -6,6 +6,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
+use tallyfold_host::Work;
 use tallyfold_model::{Code, Error, Result, Snapshot, TimeSpan};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -159,7 +160,7 @@ impl Refresher {
         Some(sheet)
     }
 
-    /// Runs a refresh, and cuts it off if it is overdue: it may be waiting for a call that was lost.
+    /// Runs a refresh, and cuts it off once it has stood still for long: it may be waiting for a call that was lost.
     async fn fly(
         &mut self,
         entry: &Arc<Entry>,
@@ -191,7 +192,7 @@ impl Refresher {
         let patience = self.patience.max(SHORTEST_PATIENCE);
         let watch = async {
             let overdue = async {
-                sleep(patience).await;
+                silence(request.stats.work(), patience).await;
                 // A first refresh may be a long scan, and has as long as its first query waits.
                 if is_first {
                     oldest.closed().await;
@@ -324,6 +325,18 @@ impl Refresher {
     }
 }
 
+/// Returns once no reply has come for some work, and no job of it has ended, for so long. To cut off a refresh
+/// that gets on would throw away the folds that returning workers have begun.
+async fn silence(work: &Work, length: Duration) {
+    let (mut charged, mut since) = (work.cpu_time(), Instant::now());
+    while since.elapsed() < length {
+        sleep(length / 4).await;
+        if mem::replace(&mut charged, work.cpu_time()) != charged {
+            since = Instant::now();
+        }
+    }
+}
+
 async fn by_rounds(
     entry: &Entry,
     fanout: &Fanout<'_>,
@@ -387,5 +400,26 @@ impl Flight {
             });
             reply.send(served.map_err(Stop::clone)).ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refresh_is_timed_from_its_last_reply() {
+        let (work, second, began) = (Work::default(), Duration::from_secs(1), Instant::now());
+        let replies = async {
+            for _ in 0..10 {
+                sleep(second).await;
+                work.charge(second);
+            }
+        };
+        let watched = silence(&work, 2 * second).map(|()| began.elapsed());
+        let ((), cut_off) = tokio::join!(biased; replies, watched);
+        assert_eq!(cut_off.as_secs(), 12);
     }
 }
