@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, iter::once, sync::Arc};
 
-use crate::{Snapshot, Table, TableSpec};
+use crate::{RESTORING, Snapshot, Table, TableSpec};
 
 /// The columns at the end of an era, and how many there were at its start.
 struct Era {
@@ -24,13 +24,16 @@ impl Table {
         Arc::make_mut(&mut present.declared).former_defaults = Vec::new();
         // A producer may have given its batch the names of any later time, and left its defaults to the table.
         let first_stamp = self.stamp_within(self.column_names_at(since).len());
+        // A restore adds the filled columns first, under names of its own, so widths then say nothing of stamps.
+        let mut former_names = self.history.alterations.iter().flat_map(|it| &it.former_names);
+        let is_restored = former_names.any(|(_, name)| name.starts_with(&format!("#{RESTORING}")));
         let eras =
             once(Era { spec: present.clone(), least_width: 0 }).chain(self.eras(present, since));
         eras.enumerate().flat_map(move |(nth, Era { spec, least_width })| {
             let (width, least_stamp) = (spec.columns.len(), self.stamp_within(least_width));
             let former = declared.former_defaults.iter().rev().filter(move |defaults| {
                 let stamp = self.stamp_among(defaults);
-                (least_stamp <= stamp || stamp == first_stamp)
+                (is_restored || least_stamp <= stamp || stamp == first_stamp)
                     && defaults.range(width..).next().is_none()
             });
             let loosened = (declared.tightenings > 0)
