@@ -9,6 +9,6 @@ crash or hang · unusual use · P44, D76
 **Cause.** From reading, crates/ledger/src/node.rs:177 repeats a read without bound if any table was sealed or expired meanwhile. The pass of exceptions/listing.rs:69 then never ends, and each batch waits 10 s for it.
 
 **Fix.** A sweep deletes a key directory only with its table, so a long read of one is no longer repeated. It only checks that the table still exists. That holds for the list of keys that were handed over too.
-A [listing](../owners/moved-meters-are-listed-outside-the-budget.md) runs in a task of its own, in pages. Batches wait for it only during its first ten seconds, and then look their keys up. Not to wait at all would have had every worker look up all its meters after a restart, where the usual listing takes milliseconds.
+A [listing](../owners/moved-meters-are-listed-outside-the-budget.md) runs in a task of its own, in pages. Batches wait for it only during its first two seconds, and then look their keys up. Not to wait at all would have had every worker look up all its meters after a restart, where the usual listing takes milliseconds.
 
 **Test.** The case, and the story `moved_meters_are_listed_in_pages_and_looked_up_once_they_do_not_fit`.

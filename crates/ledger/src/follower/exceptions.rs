@@ -21,8 +21,8 @@ use crate::{
     rules::LogPosition,
 };
 
-/// Batches wait so long after a listing has begun. When all workers start at once, that is cheaper than their look-ups.
-const AWAITED_FOR: Duration = Duration::from_secs(10);
+/// Batches wait so long after a listing has begun, which spares them their look-ups if it is short.
+const AWAITED_FOR: Duration = Duration::from_secs(2);
 /// A page may have to wait for those of workers that are further behind.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const TRIES_A_PAGE: u32 = 3;
