@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeSet,
     fs::{File, TryLockError},
-    io::{self, ErrorKind::NotFound},
+    io::{
+        self,
+        ErrorKind::{NotFound, PermissionDenied},
+    },
     path::PathBuf,
     time::Duration,
 };
@@ -182,7 +185,12 @@ impl Destination {
             return Ok(None);
         };
         let failure = |why: io::Error| refused(format!("{}: {why}", path.display()));
-        let file = File::options().create(true).append(true).open(&path).map_err(failure)?;
+        // Another user may have made it. NFS locks only a file that is open for writing, but a disk locks any.
+        let file = match File::options().create(true).append(true).open(&path) {
+            Err(why) if why.kind() == PermissionDenied => File::open(&path).or(Err(why)),
+            opened => opened,
+        };
+        let file = file.map_err(failure)?;
         loop {
             match file.try_lock() {
                 Ok(()) => return Ok(Some(file)),
