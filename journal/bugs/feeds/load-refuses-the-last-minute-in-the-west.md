@@ -6,6 +6,6 @@
 
 **Cause.** That instant lies in the year 10000, which no `TIMESTAMP` holds.
 
-**Fix.** It becomes the last instant of 9999, which is the nearest and keeps the order. `0001-01-01` in the east likewise becomes the first. Reading it as UTC would put it before earlier times of its day. The cost is that the last few hours of 9999 share one instant.
+**Fix.** It becomes the last instant of 9999, which is the nearest and keeps the order. `0001-01-01` in the east likewise becomes the first. Reading it as UTC would put it before earlier times of its day. At first all times that a zone moves out became that instant, so two rows of the last hours could get one key. Now only the last minute and the first instant do, and the others are refused.
 
 **Test.** The case, and `load::exports::a_times_own_zone_is_read_exactly_or_refused` in `end_to_end`.

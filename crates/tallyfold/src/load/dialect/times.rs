@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeMap, fmt::Display};
 use anyhow::{Context, Result, bail, ensure};
 use jiff::{
     SignedDuration, Timestamp,
-    civil::DateTime,
+    civil::{DateTime, datetime},
     fmt::{strtime::BrokenDownTime, temporal::DateTimeParser},
     tz::{AmbiguousOffset, Offset, TimeZone},
 };
@@ -249,13 +249,22 @@ impl Times {
             None => offset_at(&word, clock, zone, hour)?,
         };
         let in_utc = clock.checked_sub(SignedDuration::from_secs(offset.seconds().into()));
-        // The first and the last day stand for "always", and stay the first and the last where a zone moves them out.
         Ok(match in_utc.map(|it| it.year()) {
-            Err(_) => "9999-12-31T23:59:59.999999Z".into(),
-            Ok(0) if clock.year() == 1 => "0001-01-01T00:00:00Z".into(),
-            Ok(_) => format!("{clock}{offset}").into(),
+            Ok(1..) => format!("{clock}{offset}").into(),
+            Ok(_) if means_always(clock) => "0001-01-01T00:00:00Z".into(),
+            Err(_) if means_always(clock) => "9999-12-31T23:59:59.999999Z".into(),
+            _ => bail!(
+                "{word:?} in {} lies outside the years 1 to 9999 in UTC. If it stands for no time, add \
+                 --null '{word}', or else write a Z after it",
+                zone.0
+            ),
         })
     }
+}
+
+/// Whether it is the first instant or in the last minute, which stay so where a zone would move them out.
+pub(super) fn means_always(clock: DateTime) -> bool {
+    clock == datetime(1, 1, 1, 0, 0, 0, 0) || clock >= datetime(9999, 12, 31, 23, 59, 0, 0)
 }
 
 /// The wall clock so long after 1970 began. The library's instants would end before 9999 does.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray},
     compute::{CastOptions, cast, cast_with_options, concat_batches},
@@ -14,7 +14,7 @@ use tallyfold_model::{ColumnType, TableSpec};
 
 use super::{
     Dialect, Field,
-    times::{clock_at, offset_at},
+    times::{clock_at, means_always, offset_at},
 };
 use crate::load::{meanings::ticks_a_second, piece::arrow_stream, repeated_hour::HourAt};
 
@@ -89,10 +89,14 @@ impl Dialect {
             let offset = offset_at(&clock, clock, zone, &|zone| hour_at(row, to.name, zone))?;
             let shift = -i64::from(offset.seconds()) * per_second;
             let instant = ticks.checked_add(shift).context("the time is out of range")?;
-            // As in a text, a zone moves no time out of the years 1 to 9999.
             let [first, end] =
                 [-62_135_596_800, 253_402_300_800].map(|it| per_second.saturating_mul(it));
-            anyhow::Ok(if clock.year() > 0 { instant.clamp(first, end - 1) } else { instant })
+            let within = if clock.year() > 0 { instant.clamp(first, end - 1) } else { instant };
+            ensure!(
+                within == instant || means_always(clock),
+                "{clock} lies outside the years 1 to 9999 in UTC"
+            );
+            Ok(within)
         };
         let instants = (first_row..).zip(ticks.as_primitive::<Int64Type>()).map(|(row, ticks)| {
             ticks.map(|ticks| in_zone(row, ticks).with_context(|| place(row))).transpose()
