@@ -26,7 +26,7 @@ def _():
         copy = copy_of(c, "n0")
         add_by_hand(c, "n6", "s1", "n0", seeds=SEEDS)
         add_by_hand(c, "n7", "s2", "n0", seeds=SEEDS)
-        assert until(lambda: sum(node["voter"] for node in c.state()["nodes"]) == 3 and c.healthy(), 40)
+        assert until(lambda: {"n6", "n7"} <= {node["id"] for node in c.state()["nodes"] if node["voter"]} and c.healthy(), 40)
         fill(c, "t", range(5, 10))
         c.kill(*c.nodes)
         put_back(c, "n0", copy)
