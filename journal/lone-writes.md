@@ -16,7 +16,7 @@ Only the chosen option was built. The others were weighed by reading.
 | The backup's hold | It stops the retention of every table. Kept until version 13 is active. |
 | **A hold of the statement's own tables** | Chosen. |
 
-A hold is taken only by a try of over half a second that was running at a step, and only for tables that its token may change. So holds cannot follow each other for ever: under one there is no step, and so no new holder. It is a lease of three seconds, which has lapsed by a keyed table's next step if the second try is short.
+A hold is taken only by a try of over half a second that was running at a step, and only for tables that its token may change. So holds cannot follow each other for ever: under one there is no step, and so no new holder. A try that loses under a hold gives it up. It is a lease of three seconds, which has lapsed by a keyed table's next step if the second try is short.
 
 ## Upserts
 
@@ -28,7 +28,7 @@ A hold is taken only by a try of over half a second that was running at a step, 
 | **Spill them in pieces of 1,024 rows, with an index of 8 bytes a key** | Chosen. A round reads one piece for each touched key. |
 
 If the spill fails, the statement goes on without it, and begins again if it loses.
-An upsert whose source or `SET` reads its own table is not redone. Its proposed value was made from the row that the rival has replaced, so `SET n = excluded.n` would lose that update.
+An upsert whose source or `SET` reads its own table is not redone. Its proposed value was made from the row that the rival has replaced, so `SET n = excluded.n` would lose that update. Nor is one above `READ COMMITTED`.
 
 A redo reads others' changes, and fails if an erasure has barred those. While no key has been redone, the commit then falls back on reading its own keys again. Without that, an upsert that used to pass beside erasures of other keys would have begun again.
 

@@ -11,12 +11,12 @@ use std::{
     time::Duration,
 };
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tallyfold_ledger::Step;
 use tallyfold_model::{Result, SearchPath, TemporarySchema, Version};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::full_name;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     Front,
@@ -28,7 +28,7 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// An advisory lock is broken once no gateway has told of its session for so long. Its commit then fails.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(10);
-/// A session with temporary tables is ended once so many searches in a row have not found it.
+/// A session with temporary tables is ended once so many searches in a row have found its gateway out of reach.
 const SEARCHES_IN_VAIN: u32 = 7;
 const SEARCH_EVERY: Duration = Duration::from_secs(5);
 
@@ -50,13 +50,14 @@ impl Front {
     async fn keep_ending_silent_sessions(self) {
         let mut misses = BTreeMap::new();
         loop {
-            sleep(SEARCH_EVERY).await;
+            let next = Instant::now() + SEARCH_EVERY;
             let searching = self.end_silent_sessions(std::mem::take(&mut misses));
-            misses = before(Instant::now() + SEARCH_EVERY, searching).await.unwrap_or_default();
+            misses = before(next + SEARCH_EVERY, searching).await.unwrap_or_default();
+            sleep_until(next).await;
         }
     }
 
-    /// Takes and gives, for each session of another gateway, how many searches in a row have not found it.
+    /// Takes and gives, for each session of another gateway, how many searches in a row have not reached that.
     async fn end_silent_sessions(&self, earlier: Misses) -> Result<Misses> {
         let catalog = self.ledger.catalog();
         let mut sought =
@@ -68,13 +69,10 @@ impl Front {
         if sought.is_empty() || !self.net.versions().has(Version::V13) {
             return Ok(Misses::new());
         }
-        let report = Report::gather(&self.net, &self.ledger, Viewer::Admin, false).await.0;
-        let found = BTreeSet::from_iter(report.sessions.iter().map(|session| session.pid));
-        sought.retain(|it| !found.contains(&it.pid));
-        // A search says nothing if it is this gateway that is cut off.
-        if !sought.is_empty() {
-            self.ledger.newest().await?;
-        }
+        let gateways = BTreeSet::from_iter(sought.iter().map(|it| it.gateway));
+        let search = async |it| self.controller.is_out_of_reach(it).await.then_some(it);
+        let silent = join_all(Vec::from_iter(gateways.into_iter().map(search))).await;
+        sought.retain(|it| silent.contains(&Some(it.gateway)));
         let count = |it| (it, earlier.get(&it).map_or(1, |count| count + 1));
         let misses = Misses::from_iter(sought.into_iter().map(count));
         let ended = misses.iter().filter(|(_, count)| **count >= SEARCHES_IN_VAIN);

@@ -14,6 +14,7 @@ pub(crate) mod keys;
 pub(crate) mod losses;
 mod overload;
 mod plan;
+mod reach;
 pub(crate) mod release;
 mod report;
 pub(crate) mod restart;
@@ -112,6 +113,7 @@ impl PlacementController {
             alarms: Arc::default(),
             last_status: Arc::default(),
         };
+        controller.serve_reach();
         controller
             .net
             .serve_with(controller.clone(), |controller, _, alarm| controller.hear(alarm));

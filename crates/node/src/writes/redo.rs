@@ -228,14 +228,21 @@ impl<'a> Redo<'a> {
         }
         if let Some(proposals) = &self.lone.proposals {
             let LoneWrite { write, binding, .. } = self.lone;
+            // The first run has not run the query of `DO UPDATE` if no key was taken, so only this one may find
+            // that it reads the table.
+            let mut again = Proposals::default();
             let mut writer = Writer::new(front, writes, table, Some(write), binding, &self.request);
+            writer.proposals = Some(&mut again);
             let mut held = proposals.of(front, self.key, keys).await?;
             if let Some(own) = held.take()? {
                 let (hashes, taken) = (key_hashes(self.key, &own)?, std::slice::from_ref(rows));
                 let proposed = writer.propose(self.key, (own, hashes), taken, self.first_read())?;
                 let inserting = writer.insert_keys(self.key, proposed, &write.on_conflict);
-                let written = Box::pin(inserting).await?;
-                writer.note_written(written.columns()).await?;
+                let written = Box::pin(inserting).await;
+                if writer.proposals.as_ref().is_some_and(|it| !it.are_whole()) {
+                    return Err(self.overtaken());
+                }
+                writer.note_written(written?.columns()).await?;
             }
             return Ok(writer.returned);
         }

@@ -9,7 +9,8 @@
 //! | a rival | slow | is rarely needed, since it is [redone](super::redo) key by key where it can be |
 //! | an expiry or an erasure | slow | puts those of its tables on hold |
 //!
-//! Only a statement that was running at one step of expiry or erasure holds back the next, so those go on too.
+//! Only a statement that was running at one step of expiry or erasure holds back the next, and only for one try,
+//! so those go on too.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -43,6 +44,8 @@ pub(crate) enum Scope<'a> {
 pub(crate) struct Tries {
     /// The count of rows that its client has been told, and which a later try must have too.
     told: Option<u64>,
+    /// Whether its session's level is above `READ COMMITTED`, so that a try may see only one snapshot.
+    is_isolated: bool,
     has_lost: bool,
     to_lock: Vec<WriteSet>,
     to_hold: BTreeSet<TableId>,
@@ -83,28 +86,30 @@ impl Tries {
         };
         self.has_lost = true;
         self.to_lock = lost.lockable.into_iter().map(widened).collect();
-        if lost.began.elapsed() < LONGEST_UNDER_LOCK {
-            return;
-        }
         let read = Vec::from_iter(request.reads.lock().tables().map(|(it, _)| it.id));
+        let mut overtaken = BTreeSet::new();
         for table in lost.tables.iter().chain(&read).filter_map(|id| catalog.tables.get(id)) {
             let is_overtaken = lost.since < ledger.removals(table.id).erasing()
                 || ledger.has_expired(table.id, Span::through(lost.since), TimeSpan::ALL);
             // Who may only read a table must not keep its rows from being erased.
             let has = |right| request.rights.require_on(right, &table.spec.name).is_ok();
-            if is_overtaken
-                && (has(Right::Write) || has(Right::Remove))
-                && self.to_hold.insert(table.id)
-            {
-                self.hold = None;
+            if is_overtaken && (has(Right::Write) || has(Right::Remove)) {
+                overtaken.insert(table.id);
             }
+        }
+        self.hold = None;
+        // A hold does not help against rivals, to which a statement may lose until its timeout.
+        if overtaken.is_empty() || lost.began.elapsed() < LONGEST_UNDER_LOCK {
+            self.to_hold.clear();
+        } else {
+            self.to_hold.extend(overtaken);
         }
     }
 
     /// Waits until the next try may begin, and gives its lock.
     async fn prepare(&mut self, front: &Front) -> Result<Option<Lock>> {
         front.pause().await;
-        if self.hold.is_none() && !self.to_hold.is_empty() {
+        if !self.to_hold.is_empty() {
             let (controller, tables) = (front.controller.clone(), self.to_hold.clone());
             controller.hold_for_write(&tables).await;
             let ended = CancellationToken::new();
@@ -174,18 +179,21 @@ impl Front {
 
     /// Commits a transaction of one statement that may read the newest rows, and runs that again for as long as it
     /// loses. Gives its new answer, if it has one. Only a try with the count that the client was `told` may commit.
+    /// Above `READ COMMITTED` it `is_isolated`, and must have read no table so far.
     pub async fn commit_or_repeat(
         &self,
-        writes: Writes,
+        mut writes: Writes,
         request: QueryRequest,
         told: Option<u64>,
+        is_isolated: bool,
         caller: Caller<'_>,
     ) -> Result<Option<Answer>> {
         let began = request.started.unwrap_or_else(Instant::now);
         let first = Try::of(&writes, began, self.ledger.applied());
+        writes.lone.take_if(|_| is_isolated);
         match self.commit_lone(writes, &request, told).await {
             Err(Error { code: Code::SerializationFailure, .. }) => {
-                let mut tries = Tries { told, ..Tries::default() };
+                let mut tries = Tries { told, is_isolated, ..Tries::default() };
                 tries.note_loss(first, self, &request);
                 Ok(Some(self.answer(Scope::Alone(tries), request, caller).await?.0))
             }
@@ -221,7 +229,7 @@ impl Front {
                 Err(Provenance::overtaken_by_erasure().because(Reason::OvertakenWrite))
             }
         };
-        let mut this = Try::of(writes, began, since);
+        let (mut this, mut may_repeat) = (Try::of(writes, began, since), true);
         this.tables.extend(target);
         if !is_alone {
             // Its client may think for long before it commits.
@@ -229,7 +237,10 @@ impl Front {
         } else if outcome.is_ok() {
             tries.require_told_count(answer)?;
             if !writes.is_empty() {
-                let writes = std::mem::take(writes);
+                let mut writes = std::mem::take(writes);
+                if tries.is_isolated {
+                    may_repeat = !writes.isolate(request, answer.snapshot)?;
+                }
                 outcome =
                     self.commit_redoing(lock, writes, request, tries.told, answer).await.map(drop);
             }
@@ -237,6 +248,7 @@ impl Front {
         match outcome {
             Err(ref error @ Error { code: Code::SerializationFailure, .. })
                 if (may_lose && earlier.is_empty() || is_outdated(error))
+                    && may_repeat
                     && request.pinned.is_none()
                     && Instant::now() < deadline =>
             {
@@ -250,6 +262,20 @@ impl Front {
     /// Waits for a random time, so that rivals do not meet again.
     pub(crate) async fn pause(&self) {
         sleep(Duration::from_micros(self.host.random() % LONGEST_PAUSE.as_micros() as u64)).await;
+    }
+}
+
+impl Writes {
+    /// Bars a redo, and lets a try commit only if the tables that it has read are unchanged. Says if there are any.
+    /// Then it is the last try, since those may never be quiet.
+    fn isolate(&mut self, request: &QueryRequest, snapshot: Snapshot) -> Result<bool> {
+        self.lone = None;
+        let reads = request.reads.lock();
+        if reads.tables().next().is_none() {
+            return Ok(false);
+        }
+        reads.tables().try_for_each(|(table, since)| self.require_unchanged(table, since))?;
+        self.require_same_names(reads.names(), snapshot).map(|()| true)
     }
 }
 

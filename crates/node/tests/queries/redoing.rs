@@ -287,5 +287,14 @@ async fn reading_upsert() -> Result<()> {
         let error = commit(&cluster, writes, None).await.err().map(|it| it.code);
         ensure!(error == Some(Code::SerializationFailure), "{source}: {error:?}");
     }
+    // No key is taken at first, so only a redo runs the subquery.
+    let sql = format!(
+        "INSERT INTO t (k, ts, v) SELECT k, '{TIME}', 1 FROM generate_series({KEYS}, 2 * {KEYS}) g (k) \
+         ON CONFLICT (k, ts) DO UPDATE SET v = (SELECT max(v) FROM seen WHERE seen.k = excluded.k)"
+    );
+    let writes = begin(&cluster, &sql).await?;
+    save(&cluster, "t", 4, [(KEYS, 100, true, 1)]).await?;
+    let error = commit(&cluster, writes, None).await.err().map(|it| it.code);
+    ensure!(error == Some(Code::SerializationFailure), "{error:?}");
     Ok(())
 }

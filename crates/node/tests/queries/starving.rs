@@ -5,7 +5,9 @@ use std::{collections::VecDeque, time::Duration};
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use tallyfold_ledger::{Locker, WriteSet};
-use tallyfold_model::{BatchId, Code, NodeId, SearchPath, TableId, TemporarySchema, TimeSpan};
+use tallyfold_model::{
+    BatchId, Code, NodeId, Rights, SearchPath, TableId, TemporarySchema, TimeSpan,
+};
 use tallyfold_net::Weather;
 use tallyfold_node::Writes;
 use tallyfold_query::QueryRequest;
@@ -22,6 +24,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("overlapping_locks_let_other_writes_through", || beside_locks().boxed_local()),
     ("a_transaction_gathers_rows_without_a_budget", || without_budget().boxed_local()),
     ("a_dead_gateways_temporary_views_go", || dead_gateway().boxed_local()),
+    ("one_cut_link_ends_no_session", || cut_link().boxed_local()),
 ];
 
 const SETUP: Setup = Setup {
@@ -164,5 +167,24 @@ async fn dead_gateway() -> Result<()> {
     cluster.restart(gateway).await;
     sleep(Duration::from_secs(10)).await;
     ensure!(cluster.ledger.catalog().relation_names().eq(["t", "scratch"]));
+    Ok(())
+}
+
+async fn cut_link() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let session =
+        cluster.nth_front(2).activity.open_session((&Rights::ALL, None), [None; 2], || ());
+    let temporary = Some(cluster.nth_front(2).temporary_schema(session.pid));
+    let search_path = Some(SearchPath { schemas: vec!["public".into()], temporary }.into());
+    let of_session =
+        |sql| QueryRequest { search_path: search_path.clone(), ..QueryRequest::new(sql) };
+    cluster.put_at(2, of_session("CREATE TEMPORARY TABLE scratch (n INT)")).await?;
+    for other in [0, 1] {
+        cluster.wires.cut(NodeId(other), NodeId(2));
+        sleep(Duration::from_secs(70)).await;
+        cluster.wires.heal();
+        sleep(Duration::from_secs(10)).await;
+    }
+    cluster.put_at(2, of_session("INSERT INTO scratch VALUES (1)")).await?;
     Ok(())
 }

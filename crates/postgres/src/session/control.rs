@@ -213,14 +213,15 @@ impl Session {
         let front = &self.door.front;
         let writes =
             self.transaction.take_writes(self.settings.isolation(), &front.last_catalog())?;
-        let zone = request.zone;
+        let (zone, is_isolated) =
+            (request.zone, self.settings.isolation() != Isolation::ReadCommitted);
         let caller = Caller { pid: Some(self.pid), ..Caller::plain(super::PROTOCOL) };
         let committing = async {
             let Some(write) = own_write.filter(may_repeat) else {
                 return front.commit(writes, &request).await.map(|_| None);
             };
             let told = write.rows_affected.filter(|_| count == Count::Told);
-            let answer = front.commit_or_repeat(writes, request, told, caller).await?;
+            let answer = front.commit_or_repeat(writes, request, told, is_isolated, caller).await?;
             Ok(answer.map(|it| (it, write.tag)))
         };
         Ok(self.cancel.or(link, committing.boxed()).await??.map(|(answer, tag)| {
