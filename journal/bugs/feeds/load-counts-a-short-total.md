@@ -12,4 +12,6 @@ For a while a sum of two small numbers stopped the load if its row had a text of
 
 **What stays open** is a total of two small numbers under an unknown label (`feeds/load-counts-a-total-of-two`, `feeds/load-counts-a-total-that-counts-up`). `a,3`, `b,5`, `Both,8` differs from three readings only in what a word means. A rule by the label's length or spaces was considered, and would refuse `one`, `two`, `three`.
 
+So does the total of a very short file that has a date and a number of its own (`feeds/load-counts-a-total-that-passes-for-an-id`). To refuse it [refused ordinary readings](short-file-is-taken-for-a-total.md), and release 0.6 saves it too.
+
 **Test.** The case, and `load::exports::a_total_is_not_saved_as_a_reading` in `end_to_end`.
