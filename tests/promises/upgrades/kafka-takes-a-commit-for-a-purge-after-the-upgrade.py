@@ -1,6 +1,6 @@
 """P55, P6: a compacted topic with transactions, with which the earlier release was up to date a moment ago, is read on.
 
-CONTROL=1 has the present one read from the start.
+EARLIER names the binary of f9352a16. CONTROL=1 has the present one read from the start.
 """
 # Nightly: it needs a Kafka broker.
 import json
