@@ -1,6 +1,6 @@
 # backups/restore-stops-at-its-last-statements
 
-**Open.**
+It [was mended later](../promises/restore-stops-at-a-lost-reply.md).
 
 **Showed.** `backups/keyed-restore-outlasts-faults` failed in the run of all cases on `1bc329cc`, at a load of 300. A gateway was killed while it had the restore's `ALTER TABLE … SET (retention = …)`, and the command stopped with the advice to run it again.
 

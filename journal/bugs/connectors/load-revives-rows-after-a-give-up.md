@@ -10,6 +10,6 @@ The first version sent a line that had grown under its replaced half's identity,
 
 **Cost.** One more request in each run, and two hashes for each row in a table that has lost batches. A gateway of `02dc40cf` cannot tell, so the old behaviour stays behind one.
 
-**Open.** A file whose last line lacked its line break stops with "has changed" if the mark of that line is given up. See [load-stops-at-a-given-up-open-line](load-stops-at-a-given-up-open-line.md).
+**Mended later.** A file whose last line lacked its line break stops with "has changed" if the mark of that line is given up. See [load-stops-at-a-given-up-open-line](load-stops-at-a-given-up-open-line.md).
 
 **Test.** That case, `load-revives-expired-rows-after-a-give-up`, and `a_file_that_is_loaded_after_a_give_up_brings_no_retracted_row_back`.

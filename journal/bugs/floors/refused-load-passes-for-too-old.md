@@ -8,6 +8,6 @@
 
 **Fix.** The mark must be older than the first alteration at which the batch's times had expired.
 
-**Not covered.** A restore gives all marks new snapshots, so there the mark of a run that was refused before the backup still passes for an earlier load. `--as NAME` loads the file anew.
+**Not covered.** A restore gives all marks new snapshots, so there the mark of a run that was refused before the backup still passes for an earlier load. That [was mended later](../promises/restored-load-calls-late-rows-too-old.md).
 
 **Test.** The case, `upgrades/finalize-makes-a-refused-file-too-old`, and `rows_within_a_longer_retention_are_saved_or_stop_the_load`.
