@@ -1,4 +1,4 @@
-"""Relays that make the links between nodes long, for a cluster that is started with `FLAGS`."""
+"""Relays that make the links between nodes long or narrow, for a cluster that is started with `FLAGS`."""
 import asyncio
 import threading
 import time
@@ -25,19 +25,21 @@ async def carry(reader, writer):
     await delivery
 
 
-async def relay(number):
+async def relay(number, choose):
     async def join(reader, writer):
         try:
             far_reader, far_writer = await asyncio.open_connection("127.0.0.1", 7000 + 3 * number)
         except OSError:
             return writer.close()
-        await asyncio.gather(carry(reader, far_writer), carry(far_reader, writer))
+        link = choose(number, writer.get_extra_info("peername")[1])
+        await asyncio.gather(link(reader, far_writer), link(far_reader, writer))
     await (await asyncio.start_server(join, "127.0.0.1", 8000 + number)).serve_forever()
 
 
-def start_relays(nodes):
+def start_relays(nodes, choose=lambda number, port: carry):
+    """`choose` says what carries a connection, given the number of the node that is called and the port of its caller."""
     for number in range(nodes):
-        threading.Thread(target=asyncio.run, args=[relay(number)], daemon=True).start()
+        threading.Thread(target=asyncio.run, args=[relay(number, choose)], daemon=True).start()
 
 
 def set_round_trip(seconds):

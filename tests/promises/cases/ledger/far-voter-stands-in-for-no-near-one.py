@@ -3,16 +3,14 @@
 The documented limit is 1 s. CONTROL=1 makes that round trip 0.1 s.
 """
 # Nightly: it takes longer than a few seconds.
-import asyncio
 import contextlib
 import os
 import pathlib
-import threading
 import time
 
 from lab import Cluster, case, demand, until
 from _ledger import CONTROL, leader, put
-from _links import FLAGS, carry, set_round_trip
+from _links import FLAGS, carry, set_round_trip, start_relays
 
 FAR = 2
 
@@ -35,21 +33,9 @@ async def carry_at_once(reader, writer):
     writer.close()
 
 
-async def relay(number):
-    async def join(reader, writer):
-        try:
-            node_reader, node_writer = await asyncio.open_connection("127.0.0.1", 7000 + 3 * number)
-        except OSError:
-            return writer.close()
-        link = carry if number == FAR or is_from_far(writer.get_extra_info("peername")[1]) else carry_at_once
-        await asyncio.gather(link(reader, node_writer), link(node_reader, writer))
-    await (await asyncio.start_server(join, "127.0.0.1", 8000 + number)).serve_forever()
-
-
 @case
 def _():
-    for number in range(3):
-        threading.Thread(target=asyncio.run, args=[relay(number)], daemon=True).start()
+    start_relays(3, lambda number, port: carry if number == FAR or is_from_far(port) else carry_at_once)
     with Cluster(3, *FLAGS) as c:
         c.sql("CREATE TABLE t (v INT)")
         assert c.healthy()

@@ -11,7 +11,7 @@ import threading
 import time
 
 from lab import Cluster, case, demand, until
-from _links import FLAGS
+from _links import FLAGS, start_relays
 from _transfers import CONTROL, KEYED, lag, leader, new_meters
 
 BYTES_A_SECOND = 3e6
@@ -29,20 +29,9 @@ async def carry(reader, writer):
     writer.close()
 
 
-async def relay(number):
-    async def join(reader, writer):
-        try:
-            far_reader, far_writer = await asyncio.open_connection("127.0.0.1", 7000 + 3 * number)
-        except OSError:
-            return writer.close()
-        await asyncio.gather(carry(reader, far_writer), carry(far_reader, writer))
-    await (await asyncio.start_server(join, "127.0.0.1", 8000 + number)).serve_forever()
-
-
 @case
 def _():
-    for number in range(3):
-        threading.Thread(target=asyncio.run, args=[relay(number)], daemon=True).start()
+    start_relays(3, lambda number, port: carry)
     with Cluster(3, *FLAGS, memory_bytes=256 << 20) as c:
         c.sql(f"CREATE TABLE r {KEYED}")
         c.sql("CREATE TABLE t (v INT)")

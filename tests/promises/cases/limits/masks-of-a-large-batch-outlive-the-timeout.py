@@ -4,43 +4,11 @@ One batch of 14 MB has each of 1.75 million keys twice. After a restart, a looku
 From 1.2 s after its reply on, the node may use half a second of CPU. CONTROL=1 sends the rows in batches of 50,000.
 """
 # Nightly: it takes longer than a few seconds.
-import os
-import pathlib
-import time
-
-import numpy as np
-
-from _limits import arrow, save
-from lab import Cluster, case, demand
-
-ROWS = 3_500_000
-EACH = 50_000 if os.environ.get("CONTROL") else ROWS
+from _large_batch import cpu_after_timeout
+from lab import case, demand
 
 
 @case
 def _():
-    with Cluster(1, memory_bytes=256 << 20) as c:
-        def cpu_seconds():
-            fields = pathlib.Path(f"/proc/{c.nodes['n0']['pid']}/stat").read_text().rsplit(")", 1)[1].split()
-            return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-        def busy_seconds():
-            """The CPU time that the node takes until it rests."""
-            first = last = cpu_seconds()
-            while time.sleep(1) or (now := cpu_seconds()) > last + 0.05:
-                last = now
-            return last - first
-
-        c.sql("CREATE TABLE meters (meter INT PRIMARY KEY)")
-        for first in range(0, ROWS, EACH):
-            save(c, "meters", "export", first, arrow(meter=np.arange(first, first + EACH, dtype=np.int32) // 2))
-        assert c.insist("POST", "/v1/query", {"sql": "SELECT count(*) FROM meters"}, seconds=200)["rows"] == [[ROWS // 2]]
-        busy_seconds()
-        c.kill("n0")
-        c.start("n0")
-        assert c.healthy()
-        busy_seconds()
-        status, _ = c.ask("SELECT meter FROM meters WHERE meter = 7", timeout_ms=300)
-        time.sleep(1.2)
-        late = busy_seconds()
-        demand(late <= 0.5, f"a lookup got a {status}, and used another {late:.1f} s of CPU from 1.2 s later on")
+    status, late = cpu_after_timeout("SELECT meter FROM meters WHERE meter = 7")
+    demand(late <= 0.5, f"a lookup got a {status}, and used another {late:.1f} s of CPU from 1.2 s later on")

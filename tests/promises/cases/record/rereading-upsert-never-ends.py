@@ -3,33 +3,10 @@
 CONTROL=1 sends the corrections to keys that it does not write.
 """
 # Nightly: it takes longer than a few seconds.
-import concurrent.futures
-import itertools
-import os
-import threading
-
-from lab import Cluster, case, demand
-
-KEYS = 1_200_000  # So many that no try is quick enough to be given the lock.
-UPSERT = f"INSERT INTO t SELECT k, n + 5 FROM t WHERE k < {KEYS} ON CONFLICT (k) DO UPDATE SET n = excluded.n"
-
-
-def correct(c, has_ended, editor):
-    for seq in itertools.count(editor, 4):
-        if has_ended.wait(0.05):
-            return
-        c.save("t", f"editor{editor}", seq, f"k,n\n{seq * 7919 % KEYS + KEYS * bool(os.environ.get('CONTROL'))},1000\n", node=f"n{editor % 3}")
+from _upserts import KEYS, ends_beside_editors
+from lab import case
 
 
 @case
 def _():
-    with Cluster(3) as c, concurrent.futures.ThreadPoolExecutor(4) as pool:
-        c.sql("CREATE TABLE t (k INT PRIMARY KEY, n INT)")
-        c.sql(f"INSERT INTO t SELECT k, 0 FROM generate_series(0, {KEYS - 1}) g (k)")
-        has_ended = threading.Event()
-        for editor in range(4):
-            pool.submit(correct, c, has_ended, editor)
-        status, reply = c.call("POST", "/v1/query", {"sql": UPSERT, "timeout_ms": 60_000}, timeout=70)
-        has_ended.set()
-        demand(status == 200, f"the upsert did not end: {reply}")
-        demand(c.rows("SELECT count(*) FROM t WHERE n NOT IN (5, 1000, 1005)") == [[0]], "some rows were not updated once")
+    ends_beside_editors(f"INSERT INTO t SELECT k, n + 5 FROM t WHERE k < {KEYS} ON CONFLICT (k) DO UPDATE SET n = excluded.n")
