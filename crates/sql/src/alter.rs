@@ -247,13 +247,14 @@ fn apply(operation: &Operation, draft: &mut Draft) -> Result<()> {
 /// The plainest text that means over the altered table what the view meant over the former one.
 pub(crate) fn rewritten(view: &View, former: &Table, altered: &Table) -> Result<String> {
     let name = quoted_name(&altered.spec.name);
-    let words = plain_view::words_of(&view.select)?;
+    let read = plain_view::columns_read(&view.select, &catalog_of(former), former, 0.into());
+    let needed = read.map_or_else(|| plain_view::words_of(&view.select), Ok)?;
     let reading = |source| reading_from(&view.select, &[(former.spec.name.clone(), source)].into());
     let meant = meaning(&view.select, former)?;
     let candidates = [
         view.select.clone(),
         reading(name)?,
-        reading(as_before(&former.spec, &altered.spec, |it| words.contains(it)))?,
+        reading(as_before(&former.spec, &altered.spec, |it| needed.contains(it)))?,
         reading(as_before(&former.spec, &altered.spec, |_| true))?,
     ];
     let means_the_same = |select: &String| meaning(select, altered).is_ok_and(|it| it == meant);
@@ -284,11 +285,13 @@ pub(crate) fn as_before(
 
 /// A view's fragment, in which columns go by their positions, and the names of its own columns.
 fn meaning(select: &str, table: &Table) -> Result<(Bytes, Vec<String>)> {
-    let tables = [(table.id, Arc::new(table.clone()))].into();
-    let catalog = Catalog { tables, ..Catalog::default() };
-    let plan = typed(syntax::parse_query(select)?, &catalog, None)?;
+    let plan = typed(syntax::parse_query(select)?, &catalog_of(table), None)?;
     let names = plan.schema().fields().iter().map(|field| field.name().clone()).collect();
     Ok((ddl::view_fragment(plan)?.encode(table).map_err(carry)?, names))
+}
+
+fn catalog_of(table: &Table) -> Catalog {
+    Catalog { tables: [(table.id, Arc::new(table.clone()))].into(), ..Catalog::default() }
 }
 
 /// A query with other sources in the places of some tables, each under the name that the query has for it.

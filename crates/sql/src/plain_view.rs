@@ -8,9 +8,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::{
-    common::tree_node::TreeNode,
+    common::tree_node::{TreeNode, TreeNodeRecursion},
     error::Result,
-    logical_expr::LogicalPlan,
+    logical_expr::{Expr, LogicalPlan},
     sql::sqlparser::{
         ast,
         tokenizer::{Span, Token},
@@ -26,7 +26,8 @@ use crate::{
     barrier,
     ddl::name_to_create,
     error::{bad_sql, carry, unsupported},
-    names::Names,
+    layout::STORED,
+    names::{Names, table_of},
     planner::{guarded, typed},
     syntax::{self, name_of, shown_name, visit_sources},
     text::{STATEMENT_TIME, source_name},
@@ -333,19 +334,59 @@ fn rewritten(
     let meets_columns = columns.any(|(was, is)| was.name != is.name && may_be_read(&was.name))
         || former.spec.columns != altered.spec.columns
             && (words.contains("natural") || !is_planned_alike());
-    let takes_all = takes_all_columns(select, &words);
-    match meets_columns {
-        true => reading_from(
-            select,
-            &[(
-                name.clone(),
-                as_before(&former.spec, &altered.spec, |it| takes_all || words.contains(it)),
-            )]
-            .into(),
-        )
-        .ok(),
-        false => Some(select.into()),
+    if !meets_columns {
+        return Some(select.into());
     }
+    let source = match columns_read(select, catalog, former, clock) {
+        Some(read) => as_before(&former.spec, &altered.spec, |it| read.contains(it)),
+        None => {
+            let takes_all = takes_all_columns(select, &words);
+            as_before(&former.spec, &altered.spec, |it| takes_all || words.contains(it))
+        }
+    };
+    reading_from(select, &[(name.clone(), source)].into()).ok()
+}
+
+/// The names of the columns that a query reads of a table, if its plan proves to be the same without the others.
+/// A view depends on each column that its rewritten text lists, so that should list no more.
+pub(crate) fn columns_read(
+    select: &str,
+    catalog: &Catalog,
+    table: &Table,
+    clock: Clock,
+) -> Option<BTreeSet<String>> {
+    let plan = Names::of_view(catalog, Some(clock)).plan(syntax::parse_query(select).ok()?).ok()?;
+    let shown = table.spec.shown();
+    let scans_table = |step: &LogicalPlan| {
+        let LogicalPlan::TableScan(scan) = step else { return Ok(false) };
+        Ok(table_of(scan).is_some_and(|it| it.id == table.id))
+    };
+    let (mut aliases, mut named) = (BTreeSet::new(), BTreeSet::new());
+    let mut note = |expr: &Expr| {
+        if let Expr::Column(column) | Expr::OuterReferenceColumn(_, column) = expr {
+            named.insert(column.clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    let walked = plan.apply_with_subqueries(|step| {
+        let names = step.schema().fields().iter().map(|field| field.name());
+        if names.eq(shown.iter().map(|(_, it)| &it.name)) && step.exists(scans_table)? {
+            aliases.extend(step.schema().iter().filter_map(|(alias, _)| alias.cloned()));
+        }
+        step.apply_expressions(|expr| expr.apply(&mut note))
+    });
+    walked.ok()?;
+    // The step by which a table shows its columns reads them all.
+    aliases.retain(|alias| !alias.table().starts_with(STORED));
+    named.retain(|column| column.relation.as_ref().is_some_and(|it| aliases.contains(it)));
+    let read = BTreeSet::from_iter(named.into_iter().map(|column| column.name));
+
+    let mut without = table.clone();
+    for (at, _) in shown.into_iter().filter(|(_, it)| !read.contains(&it.name)) {
+        without.spec.columns[at].name = table.spec.hidden_name(at);
+    }
+    let without = with_table(catalog, without);
+    (metadata(select, catalog, clock) == metadata(select, &without, clock)).then_some(read)
 }
 
 fn with_table(catalog: &Catalog, table: Table) -> Catalog {
@@ -361,7 +402,7 @@ fn metadata(select: &str, catalog: &Catalog, clock: Clock) -> Option<String> {
     let text = plan.display_indent().to_string();
     let steps = Vec::from_iter(text.lines().map(str::trim_start).chain([""]));
     // The steps by which a table shows its columns tell nothing of what the query reads.
-    let scan = format!("TableScan: {}", crate::layout::STORED);
+    let scan = format!("TableScan: {STORED}");
     let others = steps.windows(2).filter(|pair| !pair[1].starts_with(&scan)).map(|pair| pair[0]);
     Some(
         others

@@ -8,6 +8,8 @@ broken promise · unusual use · P21, D15
 
 **Cause.** crates/sql/src/alter.rs:256 rewrites the view over a subquery of every column whose name is a word of its text. So does plain_view.rs:333. `users_of_dropped` then takes that subquery's columns for read ones.
 
-**Fix.** It is open. This has been proposed: keep only the columns that the view's plan reads, or rewrite the subquery again before asking whether a column is used.
+**Fix.** The subquery lists only the columns that the view's plan names of that table. A second plan, with all the others under hidden names, must be the same, or else the words of the text decide as before. That costs three plans for each materialized or rewritten view in an `ALTER TABLE`, and the main job nothing (reasoned).
 
-**Test.** The case, which is expected to fail.
+A text that an earlier release has rewritten keeps its list, since it cannot be told from a subquery that a user wrote.
+
+**Test.** The case, and `renames::a_rewritten_view_depends_only_on_the_columns_that_it_reads`.

@@ -153,6 +153,31 @@ fn a_view_that_depends_on_the_time_keeps_its_columns() {
     assert!(views.iter().any(|(name, was, is)| name == "plain" && was != is));
 }
 
+#[test]
+fn a_rewritten_view_depends_only_on_the_columns_that_it_reads() {
+    for (view, select) in [
+        ("hours", "SELECT feeder, sum(kwh) AS volts FROM r GROUP BY 1"),
+        ("plain", "SELECT feeder, sum(kwh) AS volts FROM r GROUP BY 1 ORDER BY volts"),
+        (
+            "plain",
+            "SELECT a.kwh, b.volts FROM r a JOIN (SELECT 1 AS n, 2 AS volts) b ON feeder = n",
+        ),
+        (
+            "plain",
+            "SELECT kwh, b.* FROM r, (SELECT 2 AS n) b WHERE EXISTS (SELECT 1 WHERE feeder = n)",
+        ),
+    ] {
+        let mut database = Database::new();
+        Arc::make_mut(&mut database.catalog).views.retain(|_, it| it.name == view);
+        set_text(Arc::make_mut(&mut database.catalog), view, select.into());
+        for change in ["RENAME kwh TO energy", "DROP ok", "RENAME feeder TO line"] {
+            alter(&mut database, &format!("r {change}"));
+        }
+        assert!(database.plan("ALTER TABLE r DROP line").is_err(), "{select}");
+        alter(&mut database, "r DROP volts");
+    }
+}
+
 /// Whether a plain view is given a new text by a change to its table.
 fn is_rewritten(select: &str, change: &str) -> bool {
     let altered = with_plain_view(select).plan(&format!("ALTER TABLE r {change}"));
