@@ -181,8 +181,7 @@ impl Table {
     /// Its columns for reading a snapshot, if any has got another type since. The dropped column that had
     /// the values then is shown in the place of that one, and under its name.
     pub fn spec_with_types_at(&self, at: Snapshot) -> Option<TableSpec> {
-        let (then, place) =
-            (self.column_names_at(at), |at| self.spec.rules(at).place.unwrap_or(at));
+        let (then, place) = (self.column_names_at(at), |at| self.spec.place(at));
         // A column's name changes for the last time when it is dropped.
         let was_shown = |old: usize| then[old] != self.spec.columns[old].name;
         let mut former = None;
@@ -292,8 +291,19 @@ impl TableSpec {
     pub fn shown(&self) -> Vec<(usize, &Column)> {
         let mut shown = Vec::from_iter(self.columns.iter().enumerate());
         shown.retain(|(at, _)| !self.rules(*at).is_dropped);
-        shown.sort_by_key(|(at, _)| self.rules(*at).place.unwrap_or(*at));
+        shown.sort_by_key(|(at, _)| self.place(*at));
         shown
+    }
+
+    /// Where a column stands among the shown ones. It keeps that under a new name or type.
+    pub fn place(&self, at: usize) -> usize {
+        self.rules(at).place.unwrap_or(at)
+    }
+
+    /// The position that a column has after all changes of its type, unless it has been dropped.
+    pub fn present_position(&self, at: usize) -> Option<usize> {
+        (at..self.columns.len())
+            .find(|&it| self.place(it) == self.place(at) && !self.rules(it).is_dropped)
     }
 
     /// Whether a column of an earlier declaration has been dropped, or its name has passed to another.

@@ -11,7 +11,10 @@
 //! newer row  NULL            7.25               2         7.25
 //! ```
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use arrow::{
     array::{ArrayRef, AsArray, BooleanArray, Int32Array, RecordBatch},
@@ -71,6 +74,22 @@ impl TableSpec {
     /// The fill of one column.
     pub fn fill(&self, at: usize) -> Option<&Fill> {
         self.declared.fills.as_ref()?.by_column.get(&at)
+    }
+
+    /// The earlier columns that the fill of one may read. A constant in it may pass for the name of one more.
+    pub fn sources(&self, at: usize) -> impl Iterator<Item = usize> {
+        let names = self.fill(at).into_iter().flat_map(|it| it.value.split("\"#").skip(1));
+        names.filter_map(|it| it.split('"').next()?.parse().ok()).filter(move |&it| it < at)
+    }
+
+    /// The stored columns that decide what a row shows in some columns.
+    pub fn stored_behind(&self, mut columns: BTreeSet<usize>) -> BTreeSet<usize> {
+        for (at, _) in self.fills().rev() {
+            if columns.contains(&at) {
+                columns.extend(self.sources(at).chain(self.stamp_column()));
+            }
+        }
+        columns
     }
 
     /// The position of its stamp, if it has any fill.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, name_in};
+use crate::{Catalog, TableSpec, name_in};
 
 /// What has been noted of one table, view or schema.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,18 @@ impl Notes {
             Note::Comment(number, None) => drop(self.comments.remove(&number)),
             Note::Index(name, Some(index)) => drop(self.indexes.insert(name, index)),
             Note::Index(name, None) => drop(self.indexes.remove(&name)),
+        }
+    }
+
+    /// Moves those of each column that has got another type to its new position.
+    pub fn follow_new_types(&mut self, table: &TableSpec) {
+        let moved = |at: usize| table.present_position(at).unwrap_or(at);
+        let renumbered = |(number, text): (usize, _)| {
+            (number.checked_sub(1).map_or(0, |at| moved(at) + 1), text)
+        };
+        self.comments = std::mem::take(&mut self.comments).into_iter().map(renumbered).collect();
+        for at in self.indexes.values_mut().flat_map(|index| &mut index.columns) {
+            *at = moved(*at);
         }
     }
 

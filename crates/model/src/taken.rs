@@ -117,7 +117,7 @@ fn join_within(spans: &mut Vec<TimeSpan>, micros: i64) {
 /// these columns, it has taken all or none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Criterion {
-    /// Their positions, in order.
+    /// Their positions, in order. A filled column stands for the value that it shows.
     pub columns: Vec<usize>,
     /// `None` for all times, NULL included.
     pub times: Option<TimeSpan>,

@@ -2,16 +2,23 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
-use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, ident, lit};
+use datafusion::{
+    common::{
+        ScalarValue,
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
+    },
+    logical_expr::{Case, Expr, Operator, binary_expr, ident, lit},
+};
 use tallyfold_codec::Condition;
 use tallyfold_model::{
-    Catalog, Criterion, Error, Predicate, Result, Table, TableSpec, TimeSpan, ZoneMap,
+    Catalog, Column, Criterion, Error, Predicate, Result, Snapshot, Table, TableSpec, TimeSpan,
+    Version, ZoneMap,
 };
-use tallyfold_sql::{Fragment, Planner, RowSet, among};
+use tallyfold_sql::{Fragment, Planner, RowSet, among, filled_column};
 
 use crate::{
     fold::condition,
-    region::{Region, window},
+    region::{Region, values_allowed, window},
 };
 
 /// A fragment's filter as a predicate.
@@ -22,18 +29,68 @@ pub fn predicate_of(fragment: &Fragment, table: &Table) -> Result<Predicate> {
 }
 
 /// The columns that a filter tests within its range of times, unless it tells single times apart.
-pub fn criterion_of(filter: &[Expr], table: &TableSpec) -> Option<Criterion> {
+pub fn criterion_of(filter: &[Expr], table: &TableSpec, version: Version) -> Option<Criterion> {
     let (times, others) =
         table.time_column_name().map_or_else(|| (None, filter.into()), |time| window(filter, time));
-    let tested = BTreeSet::from_iter(others.iter().flat_map(Expr::column_refs).map(|it| &it.name));
-    let columns = Vec::from_iter(
-        (0..table.columns.len()).filter(|&at| tested.contains(&table.columns[at].name)),
-    );
-    let is_usable = columns.len() == tested.len()
-        && !columns.is_empty()
+    let is_shown_as_stored =
+        |&at: &usize| table.fill(at).is_none() && table.stamp_column() != Some(at);
+    let mut tested = BTreeSet::new();
+    let mut note = |node: &Expr| {
+        if let Some(at) = filled_column(node, table).filter(|_| version >= Version::V13) {
+            tested.insert(Some(at));
+            return Ok(TreeNodeRecursion::Jump);
+        } else if let Expr::Column(column) = node {
+            let at = table.columns.iter().position(|it| it.name == column.name);
+            tested.insert(at.filter(is_shown_as_stored));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    others.iter().try_for_each(|test| test.apply(&mut note).map(drop)).ok()?;
+    let columns = tested.into_iter().collect::<Option<Vec<_>>>()?;
+    let is_usable = !columns.is_empty()
         && table.time_column.is_none_or(|time| !columns.contains(&time))
         && times.is_none_or(|it| it.first <= it.last);
     is_usable.then_some(Criterion { columns, times })
+}
+
+/// A criterion for the rows of a snapshot. In a column that has been filled since, they go by the fill's sources.
+pub fn criterion_at(criterion: &Criterion, table: &Table, at: Snapshot) -> Option<Criterion> {
+    let width = table.column_names_at(at).len();
+    let mut columns = BTreeSet::from_iter(criterion.columns.iter().copied());
+    for (later, _) in table.spec.fills().rev().take_while(|&(it, _)| width <= it) {
+        if columns.remove(&later) {
+            columns.extend(table.spec.sources(later));
+        }
+    }
+    let columns = Vec::from_iter(columns);
+    (!columns.is_empty()).then_some(Criterion { columns, times: criterion.times })
+}
+
+/// The expression for what a row shows in a column, and each list of values to which a filter holds that.
+pub fn values_named(
+    filter: &[Expr],
+    table: &TableSpec,
+    at: usize,
+) -> Option<(Expr, Vec<Vec<ScalarValue>>)> {
+    let column = table.columns.get(at)?;
+    if table.fill(at).is_none() {
+        let lists = filter.iter().filter_map(|test| values_allowed(test, column));
+        return Some((ident(&column.name), lists.collect()));
+    }
+    // Under the column's own name, the shown value could not be told from the stored one.
+    let (stand_in, mut value) = (Column { name: "\u{2}shown".into(), ..column.clone() }, None);
+    let mut lists = Vec::new();
+    for test in filter {
+        let test = test.clone().transform_down(|node| {
+            if filled_column(&node, table) != Some(at) {
+                return Ok(Transformed::no(node));
+            }
+            value = Some(node);
+            Ok(Transformed::yes(ident(&stand_in.name)))
+        });
+        lists.extend(values_allowed(&test.ok()?.data, &stand_in));
+    }
+    Some((value?, lists))
 }
 
 /// The predicate that some columns of a row are a row of the set. With no columns, all rows match.

@@ -175,8 +175,7 @@ impl<'a> Values<'a> {
         while let Some(column) = unseen.pop_last() {
             let Some(fill) = table.fill(column) else { continue };
             unseen.extend(sources(fill)?);
-            let is_written = ident(&table.columns[stamp].name).gt(lit(column as i32));
-            branches.push((Box::new(is_written), Box::new(value)));
+            branches.push((Box::new(is_written(table, stamp, column)), Box::new(value)));
             value = self.in_row(at, column)?;
         }
         Ok(Expr::Case(Case::new(None, branches, Some(value.into()))))
@@ -210,6 +209,21 @@ impl<'a> Values<'a> {
         }
         with_columns(value, |name| self.in_row(position(name)?, first_unwritten))
     }
+}
+
+/// The position of the filled column whose value an expression is. No statement can name the stamp, so a `CASE`
+/// that begins as that value does is that value.
+pub fn filled_column(value: &Expr, table: &TableSpec) -> Option<usize> {
+    let Expr::Case(Case { expr: None, when_then_expr, .. }) = value else { return None };
+    let (condition, written) = when_then_expr.first()?;
+    let (name, stamp) = (&written.try_as_col()?.name, table.stamp_column()?);
+    let (at, _) = table.fills().find(|&(at, _)| table.columns[at].name == *name)?;
+    (**condition == is_written(table, stamp, at)).then_some(at)
+}
+
+/// The test that a row needs no fill in a column.
+fn is_written(table: &TableSpec, stamp: usize, at: usize) -> Expr {
+    ident(&table.columns[stamp].name).gt(lit(at as i32))
 }
 
 /// A typed plan in which each scan that is to show filled columns computes them.

@@ -115,6 +115,7 @@ pub use ddl::LONGEST_NAME_BYTES;
 pub use declare::columns::{FIRST_FLAW, ONLY_PLANNED, flaw_probes};
 pub use declare::rules::timed_defaults;
 pub use error::error_of;
+pub use fill::filled_column;
 pub use formula::Formula;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{RepeatedInsert, Values, decode_rows, encode_rows, listed_columns};

@@ -8,6 +8,6 @@ broken promise · plain use · D63
 
 **Cause.** crates/sql/src/declare/notes.rs keeps notes by the column's position, and columns.rs:323 gives it a new one. This is from reading.
 
-**Fix.** It is open. This has been proposed: keep notes by the column's place, which a new type leaves as it is.
+**Fix.** The ledger took the former position for a dropped column, and forgot its notes. From version 13 on, an `ALTER TABLE` first moves them to the shown column with the same place. Keeping notes by place instead would have changed the meaning of stored ones. It costs the main job nothing (reasoned).
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and the end of `catalog_keys.slt`.

@@ -8,6 +8,6 @@ broken promise · plain use · P40, D10
 
 **Cause.** crates/sql/src/write/target.rs:118 takes a condition on a filled column to read every column. So the ledger is sent whole rows in place of 600 meters, and they pass 2 MiB.
 
-**Fix.** It is open. This has been proposed: list the filled values, and test them by the fill's expression. Or list only the column, the stamp and the fill's sources.
+**Fix.** A condition on a filled column now counts as reading that column, the stamp and the fill's sources (`TableSpec::stored_behind`). Rows that agree in those show the same value, so the list needs no other column and no new expression. It costs nothing, and the main job has no fills (reasoned).
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `fills::many_rows_are_listed_by_the_filled_column_that_picks_them`.

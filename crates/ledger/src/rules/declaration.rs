@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
-    Catalog, Declaration, Note, Notes, Result, Snapshot, Table, ViewId, name_in,
+    Catalog, Declaration, Note, Notes, Result, Snapshot, Table, TableId, ViewId, name_in,
 };
 
 use super::{catalog::Definitions, refusals::conflict};
@@ -61,6 +61,14 @@ impl Definitions {
             }
         }
         Ok(())
+    }
+
+    /// Keeps the comments and the indexes of a table's columns that have got another type.
+    pub(super) fn keep_notes_of_columns(&mut self, at: Snapshot, id: TableId) {
+        let Catalog { tables, notes, .. } = self.catalog_mut(at);
+        if let Some((table, notes)) = tables.get(&id).zip(notes.get_mut(&id.0)) {
+            Arc::make_mut(notes).follow_new_types(&table.spec);
+        }
     }
 
     /// Adds a number to the name of each index that has come back, or into another schema, and found it taken.

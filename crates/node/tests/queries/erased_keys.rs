@@ -15,6 +15,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("no_disk_keeps_a_hash_of_an_erased_value", || hashes().boxed_local()),
     ("a_cached_result_does_not_outlast_its_forgotten_value", || cached().boxed_local()),
     ("a_look_back_names_other_values_in_any_way", || others().boxed_local()),
+    ("a_look_back_names_other_values_of_a_filled_column", || filled().boxed_local()),
     ("an_empty_table_is_looked_back_at_past_a_truncation", || empty().boxed_local()),
     ("a_replica_that_has_not_heard_of_an_erasure_shows_no_survivor", || unheard().boxed_local()),
 ];
@@ -118,6 +119,37 @@ async fn others() -> Result<()> {
             reply.as_ref().ok().and_then(|it| it.rows[0][0].as_u64()) == due,
             "{test}: {reply:?}"
         );
+    }
+    Ok(())
+}
+
+async fn filled() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    cluster.ask("CREATE TABLE t (id INT, wh INT)", None).await?;
+    let narrow = cluster.save("t", "p", 0, "id,wh\n1,1\n2,2\n,3\n4,4").await?.snapshot;
+    cluster.ask("ALTER TABLE t ALTER id TYPE BIGINT", None).await?;
+    let wide = cluster.save("t", "p", 1, "id,wh\n1,10\n2,20\n3,30").await?.snapshot;
+    cluster.ask("ALTER TABLE t ALTER id TYPE DECIMAL(20,0)", None).await?;
+    let widest = cluster.save("t", "p", 2, "id,wh\n2,200").await?.snapshot;
+    cluster.ask("DELETE FROM t WHERE id = 1 OR id IS NULL OR id = 4", None).await?;
+    await_erasure(&cluster).await?;
+    for (then, sum) in [(narrow, 2), (wide, 22), (widest, 222)] {
+        for (test, due) in [
+            ("id = 2", Some(sum)),
+            ("id IN (2, NULL) AND wh > 0", Some(sum)),
+            ("id = 1", None),
+            ("id = 4", None),
+            ("id IS NULL", None),
+            ("id IN (1, 2)", None),
+            ("id + 1 = 2", None),
+            ("coalesce(id, 2) = 2", None),
+            ("wh = 2", None),
+        ] {
+            let reply =
+                cluster.ask(&format!("SELECT sum(wh) FROM t WHERE {test}"), Some(then)).await;
+            let found = reply.as_ref().ok().map(|it| it.rows[0][0].clone());
+            ensure!(found == due.map(|it| json!(it)), "{test} at {then:?}: {reply:?}");
+        }
     }
     Ok(())
 }

@@ -20,11 +20,29 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_fill_keeps_the_time_of_its_statement", || timed().boxed_local()),
     ("a_transaction_keeps_the_fills_of_its_own_rows", || own_rows().boxed_local()),
     ("a_batch_cannot_choose_its_stamp", || stamped().boxed_local()),
+    ("many_rows_are_listed_by_the_filled_column_that_picks_them", || listed().boxed_local()),
     ("a_column_takes_many_types_in_turn", || chained().boxed_local()),
 ];
 
 async fn run(cluster: &Cluster, sql: &str) -> Result<serde_json::Value> {
     Ok(json!(cluster.ask(sql, None).await?.rows))
+}
+
+/// The rows are too long to be listed whole, and have the meter in three stored columns.
+async fn listed() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    run(&cluster, "CREATE TABLE t (meter INT, word TEXT)").await?;
+    let word = "md5(n::text) || md5((-n)::text) || md5(n || 'a') || md5(n || 'b')";
+    let insert = format!("INSERT INTO t SELECT n % 10, {word} FROM generate_series(1, 30000) n");
+    for new_type in ["BIGINT", "DECIMAL(20,0) USING meter + 1"] {
+        run(&cluster, &insert).await?;
+        run(&cluster, &format!("ALTER TABLE t ALTER meter TYPE {new_type}")).await?;
+    }
+    run(&cluster, "INSERT INTO t VALUES (0, 'a'), (9, 'b'), (NULL, 'c')").await?;
+    run(&cluster, "DELETE FROM t WHERE meter IN (SELECT n FROM generate_series(1, 9) n)").await?;
+    let left = run(&cluster, "SELECT meter::int, count(*) FROM t GROUP BY 1 ORDER BY 1").await?;
+    ensure!(left == json!([[0, 1], [10, 6000], [null, 1]]), "{left}");
+    Ok(())
 }
 
 /// `t` is altered, and `plain` is given the same values by statements.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::TryStreamExt;
 use tallyfold_ledger::{CountedRows, Step, TestedBy};
-use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId};
+use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, Version};
 use tallyfold_sql::{Fragment, Planned, PlannedQuery, Shape, Verb, Weight, Write};
 
 use super::{
@@ -85,7 +85,7 @@ async fn count_rows(
     else {
         return Ok(Some((None, 0)));
     };
-    let mut rows = counted_rows(fragment, table, Snapshot::EMPTY)?;
+    let mut rows = counted_rows(fragment, table, Snapshot::EMPTY, gateway.net.versions().in_use())?;
     let earlier =
         transaction.deletions(table.id).filter(|it| it.predicate.may_overlap(&rows.predicate));
     let counter = Counter { statement, query: &query, footprint: Footprint::of(table, fragment) };
@@ -106,9 +106,14 @@ async fn count_rows(
     })
 }
 
-fn counted_rows(fragment: &Fragment, table: &Table, through: Snapshot) -> Result<CountedRows> {
+fn counted_rows(
+    fragment: &Fragment,
+    table: &Table,
+    through: Snapshot,
+    version: Version,
+) -> Result<CountedRows> {
     let (id, name, are_all) = (table.id, table.spec.name.clone(), fragment.filter.is_empty());
-    let criterion = criterion_of(&fragment.filter, &table.spec);
+    let criterion = criterion_of(&fragment.filter, &table.spec, version);
     let tested_by = criterion.map(|criterion| TestedBy { criterion, at: through });
     Ok(CountedRows {
         id,
@@ -131,7 +136,8 @@ impl Binding {
     ) -> Result<Option<CountedRows>> {
         let query = self.plan_count(request, table, write).await?;
         let fragment = query.as_ref().and_then(|it| it.fragments.first());
-        fragment.map(|it| counted_rows(it, table, through)).transpose()
+        let version = self.gateway.0.net.versions().in_use();
+        fragment.map(|it| counted_rows(it, table, through, version)).transpose()
     }
 
     /// The query that counts a write's rows, if its `WHERE` can be a predicate in the ledger. That reads only

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use datafusion::{
-    logical_expr::{Expr, ident, lit},
+    logical_expr::{Expr, lit},
     scalar::ScalarValue,
 };
 use futures::TryStreamExt;
@@ -19,7 +19,10 @@ use tallyfold_model::{Criterion, Result, Snapshot, Table, TableId};
 use tallyfold_sql::{Fragment, Shape};
 
 use super::run::Run;
-use crate::region::{Region, column_within, values_allowed};
+use crate::{
+    predicate::{criterion_at, values_named},
+    region::{Region, column_within},
+};
 
 /// The query for a survivor of each of the values that some filter names.
 #[derive(Clone, PartialEq)]
@@ -34,7 +37,8 @@ impl Search {
     /// `None` if no survivors can show that a filter passes none of a gap's rows.
     fn that_clears(gap: &Gap, filter: &[Expr], table: &Table, at: Snapshot) -> Option<Self> {
         let by = |criterion: &_| Self::by(criterion, filter, table, gap.tested_through(at));
-        gap.detail.criterion.as_ref().and_then(by).or_else(|| {
+        let criterion = gap.detail.criterion.as_ref().and_then(|it| criterion_at(it, table, at));
+        criterion.as_ref().and_then(by).or_else(|| {
             let Region { times, keys } = Region::of(filter, &table.spec);
             gap.detail.remaining_keys.as_ref().filter(|known| !known.overlaps(&keys))?;
             by(&Criterion { columns: vec![table.spec.cluster_by?], times })
@@ -51,17 +55,16 @@ impl Search {
         let Criterion { columns, times } = criterion;
         let (mut tests, mut keys, mut values) = (Vec::new(), Vec::new(), 1usize);
         for &position in columns {
-            let column = table.spec.columns.get(position)?;
+            let (value, named) = values_named(filter, &table.spec, position)?;
             let distinct = |mut all: Vec<ScalarValue>| {
                 let mut seen = HashSet::new();
                 all.retain(|value| seen.insert(value.clone()));
                 all
             };
-            let named = filter.iter().filter_map(|test| values_allowed(test, column));
-            let named = named.map(distinct).min_by_key(Vec::len)?;
+            let named = named.into_iter().map(distinct).min_by_key(Vec::len)?;
             values = values.checked_mul(named.len())?;
-            tests.push(is_among(&column.name, named));
-            keys.push(ident(&column.name));
+            tests.push(is_among(&value, named));
+            keys.push(value);
         }
         if let Some(times) = times {
             tests.extend(column_within(&table.spec.columns[table.spec.time_column?], *times));
@@ -72,10 +75,10 @@ impl Search {
 }
 
 /// The test that a column has one of some values, of which one may be NULL.
-fn is_among(column: &str, values: Vec<ScalarValue>) -> Expr {
-    let is_null = values.iter().any(ScalarValue::is_null).then(|| ident(column).is_null());
+fn is_among(column: &Expr, values: Vec<ScalarValue>) -> Expr {
+    let is_null = values.iter().any(ScalarValue::is_null).then(|| column.clone().is_null());
     let others = Vec::from_iter(values.into_iter().filter(|it| !it.is_null()).map(lit));
-    let is_other = (!others.is_empty()).then(|| ident(column).in_list(others, false));
+    let is_other = (!others.is_empty()).then(|| column.clone().in_list(others, false));
     is_other.into_iter().chain(is_null).reduce(Expr::or).unwrap_or(lit(false))
 }
 

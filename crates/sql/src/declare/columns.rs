@@ -377,12 +377,10 @@ impl Draft {
         rules::require_plain(&mut value)?;
         let mut names = BTreeSet::new();
         rules::visit_columns(&mut value, |column| names.extend([name_of(column)]));
-        let place = |table: &TableSpec, at: usize| table.rules(at).place.unwrap_or(at);
         let bound = names.into_iter().map(|name| {
-            // A column keeps its place under a new name or type.
-            let own = column_position(&self.spec, &name).ok().map(|at| place(&self.spec, at));
+            let own = column_position(&self.spec, &name).ok().map(|at| self.spec.place(at));
             let mut former = self.former.shown().into_iter().map(|(at, _)| at);
-            let found = former.find(|&at| Some(place(&self.former, at)) == own);
+            let found = former.find(|&at| Some(self.former.place(at)) == own);
             let at = found.map_or_else(|| column_position(&self.former, &name), Ok)?;
             Ok((name, fill::reference(&self.former, at)?))
         });

@@ -98,7 +98,7 @@ impl Relation<'_> {
 
 /// The number of the column at a position, by which the columns are in their shown order.
 pub(super) fn attribute_number(table: &TableSpec, at: usize) -> i32 {
-    table.rules(at).place.unwrap_or(at) as i32 + 1
+    table.place(at) as i32 + 1
 }
 
 /// The columns of a table or a view. A view that cannot be planned has none, and must not hide those of others.

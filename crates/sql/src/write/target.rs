@@ -101,7 +101,7 @@ impl<'a> Target<'a> {
         self.table.spec.columns.iter().map(move |it| format!("{alias}.{}", quoted_name(&it.name)))
     }
 
-    /// The columns that some conditions, or the relations that are joined to it, may read.
+    /// The stored columns that some conditions, or the relations that are joined to it, may read.
     pub fn columns_in(&self, conditions: &impl Walk, joined: &impl Walk, text: &str) -> Vec<usize> {
         let mut names = BTreeSet::new();
         let mut note = |expr: &Expr| {
@@ -114,10 +114,9 @@ impl<'a> Target<'a> {
         };
         let _ = walk_expressions(conditions, &mut note);
         let _ = walk_expressions(joined, note);
-        let columns = &self.table.spec.columns;
-        let reads_a_fill = self.table.spec.fills().any(|(at, _)| names.contains(&columns[at].name));
-        let may_read_all = reads_a_fill || text.contains(".*");
-        (0..columns.len()).filter(|&at| may_read_all || names.contains(&columns[at].name)).collect()
+        let (spec, may_read_all) = (&self.table.spec, text.contains(".*"));
+        let is_read = |&at: &usize| may_read_all || names.contains(&spec.columns[at].name);
+        Vec::from_iter(spec.stored_behind((0..spec.columns.len()).filter(is_read).collect()))
     }
 
     /// The column and the value of each item of a `SET`.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
     Code, Declaration, Error, PlainView, Predicate, Result, RetentionWatermark, Shard, Snapshot,
-    TableId, ViewId,
+    TableId, Version, ViewId,
 };
 
 use super::{
@@ -131,6 +131,9 @@ impl State {
                     let is_extended = self.is_extended() || first_id == FIRST_PENDING_ID;
                     let alter = AlterTable { id, ..alter };
                     self.definitions.alter_table(at, alter, now_micros, is_extended)?;
+                    if self.membership.version.has(Version::V13) || first_id == FIRST_PENDING_ID {
+                        self.definitions.keep_notes_of_columns(at, id);
+                    }
                     if self.is_extended() && !had_retention {
                         self.find_future_rows(id);
                     }
