@@ -4,33 +4,29 @@
 //! rows are set apart, it also covers which those are. Ids, snapshots and counts would not do: a cluster that was
 //! put back to an older copy of its disks uses them again, and another table may have taken this one's name.
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+mod files;
+mod rows;
 
-use arrow::{
-    array::{ArrayRef, RecordBatch, new_null_array},
-    datatypes::SchemaRef,
-};
-use bytes::Bytes;
+use std::{sync::Arc, time::Duration};
+
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
-use tallyfold_ingest::{
-    CopyDecoder, FillEvaluator, Original, Placed, PredicateCompiler, Slices, positions,
-};
+use tallyfold_ingest::{CopyDecoder, FillEvaluator, Original, PredicateCompiler};
 use tallyfold_ledger::{Follower, ShardStatus};
-use tallyfold_model::{
-    self as model, Digest, Entry, Error, Misfit, Removals, Result, Snapshot, Table, TableSpec,
-    TimeSpan,
-};
+use tallyfold_model::{Digest, Entry, Error, Removals, Result, Snapshot, Table, TimeSpan};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tallyfold_store::{BatchCopy, ShardReader, Store, Wanted};
+use tallyfold_store::{ShardReader, Store, Wanted};
 use tokio::{sync::Semaphore, time::timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use self::{
+    files::Files,
+    rows::{Columns, Copies, Rows},
+};
 use crate::{
-    BatchRecord, Destination, ETags, Part, PartFile, PartName, PartReader, PartReply, PartRequest,
-    Position, StoredFile,
-    manifest::spec_at,
-    part_file::{MOST_TEXT_BYTES, PartWriter, Unfill},
+    Destination, ETags, Part, PartFile, PartReader, PartReply, PartRequest, StoredFile,
+    manifest::spec_at, part_file::PartWriter,
 };
 
 const PARTS_AT_ONCE: usize = 2;
@@ -229,200 +225,6 @@ impl PartWorker {
 /// A hash of what a `DELETE` has left of a batch, if it has taken any rows or superseded ones are set apart.
 /// A dropped column counts as such a loss.
 type Remains = Option<Digest>;
-
-/// The rows that a snapshot has of one batch.
-struct Rows {
-    /// All that are not set apart.
-    counting: Placed,
-    /// Present if superseded rows are set apart.
-    superseded: Option<Placed>,
-    /// Whether they may have had values in dropped columns, which are NULL here, or have been given those of fills.
-    are_blanked: bool,
-    /// Given if they are still as they are stored, since their fills may make them too large to have at once.
-    unfilled: Option<Arc<Columns>>,
-}
-
-impl Rows {
-    /// Some of them as they are backed up.
-    fn slices(&self, some: &Placed) -> impl Iterator<Item = Result<RecordBatch>> {
-        let whole = self.unfilled.is_none().then(|| Ok(some.rows.clone()));
-        let filled =
-            |columns: Arc<Columns>| Slices::new(some.rows.clone(), move |it| columns.filled(it));
-        whole.into_iter().chain(self.unfilled.clone().map(filled).into_iter().flatten())
-    }
-
-    fn all(&self) -> impl Iterator<Item = &Placed> {
-        [&self.counting].into_iter().chain(&self.superseded)
-    }
-
-    fn count(&self) -> usize {
-        self.all().map(|placed| placed.rows.num_rows()).sum()
-    }
-}
-
-/// The table's columns at the backup's snapshot.
-struct Columns {
-    schema: SchemaRef,
-    spec: TableSpec,
-    fills: FillEvaluator,
-    /// See [`WritePart::dropped_columns`].
-    dropped: Vec<(usize, Snapshot)>,
-}
-
-impl Columns {
-    /// The dropped ones, but for the stamp.
-    fn blanks(&self) -> impl Iterator<Item = usize> {
-        self.dropped.iter().map(|it| it.0).filter(|&at| Some(at) != self.spec.stamp_column())
-    }
-
-    fn blanked(&self, mut columns: Vec<ArrayRef>) -> Result<RecordBatch> {
-        for at in self.blanks() {
-            columns[at] = new_null_array(columns[at].data_type(), columns[at].len());
-        }
-        RecordBatch::try_new(self.schema.clone(), columns).map_err(|_| Error::met_a_bug())
-    }
-
-    fn filled(&self, stored: &RecordBatch) -> Result<RecordBatch> {
-        let mut columns = (self.fills.0)(&self.spec, stored, Misfit::IsNull)?.columns().to_vec();
-        self.spec.stamp(&mut columns);
-        self.blanked(columns)
-    }
-}
-
-/// What has been read of some consecutive batches.
-struct Copies {
-    copies: Vec<Option<BatchCopy>>,
-    decoder: CopyDecoder,
-    columns: Arc<Columns>,
-    /// The batches before it never count again, and are restored without any later column.
-    last_rewrite: Option<Snapshot>,
-    /// Tells which rows of a keyed table are superseded, if those are set apart.
-    keyed: Option<ShardReader>,
-}
-
-impl Copies {
-    /// Each one's rows, with the columns of the backup's snapshot. `batches` begins with the first.
-    fn rows(&self, batches: &[ListedBatch]) -> impl Iterator<Item = Result<Rows>> {
-        let Columns { schema, spec, dropped, .. } = &*self.columns;
-        self.copies.iter().zip(batches).map(move |(copy, ListedBatch { entry, original })| {
-            if original.is_removed() {
-                let rows = RecordBatch::new_empty(schema.clone());
-                return Ok(Rows {
-                    counting: Placed { rows, positions: Vec::new() },
-                    superseded: None,
-                    are_blanked: false,
-                    unfilled: None,
-                });
-            }
-            let lacking = || Error::unavailable(format!("it lacks batch {}", entry.batch));
-            let Placed { rows, positions } =
-                self.decoder.rows(entry, copy.as_ref().ok_or_else(lacking)?)?;
-            let mask = self.keyed.as_ref().map(|it| it.superseded(entry, &rows)).transpose()?;
-            let stored = rows.project(&Vec::from_iter(0..spec.columns.len()));
-            let stored = stored.map_err(|_| Error::met_a_bug())?;
-            let is_filled = spec.needs_fill(&stored) && self.last_rewrite <= Some(entry.snapshot);
-            // A restored part does not show whether it has been blanked before.
-            let are_blanked = is_filled
-                || entry.part.is_some() && dropped.iter().any(|&(_, since)| entry.snapshot < since)
-                || self.columns.blanks().any(|at| stored.column(at).null_count() < rows.num_rows());
-            let unfilled = is_filled.then(|| self.columns.clone());
-            let rows =
-                if is_filled { stored } else { self.columns.blanked(stored.columns().to_vec())? };
-            let all = Placed { rows, positions };
-            let (counting, superseded) = match mask {
-                None => (all, None),
-                Some(mask) => (all.only(!&mask)?, Some(all.only(mask)?)),
-            };
-            Ok(Rows { counting, superseded, are_blanked, unfilled })
-        })
-    }
-}
-
-/// The files of a part while they are made.
-struct Files {
-    counting: PartWriter,
-    superseded: PartWriter,
-    /// One for each batch so far.
-    remains: Vec<Remains>,
-}
-
-impl Files {
-    fn text_bytes(&self) -> usize {
-        self.counting.text_bytes + self.superseded.text_bytes
-    }
-
-    fn are_full(&self, task: &WritePart) -> bool {
-        let bytes = self.counting.heap_bytes() + self.superseded.heap_bytes();
-        let are_large = task.most_bytes <= bytes || MOST_TEXT_BYTES <= self.text_bytes();
-        self.remains.len() == task.batches.len() || !self.remains.is_empty() && are_large
-    }
-
-    /// Adds the next batch.
-    fn add(&mut self, task: &WritePart, rows: &Rows) -> Result<()> {
-        let ListedBatch { entry, original } = &task.batches[self.remains.len()];
-        let text_bytes_before = self.text_bytes();
-        let mut writers = [&mut self.counting, &mut self.superseded];
-        let write = |nth: usize, slice: &RecordBatch| writers[nth].write(slice);
-        self.remains.push(task.remains(self.remains.len(), rows, write)?);
-        let is_swollen = self.text_bytes() - text_bytes_before > MOST_TEXT_BYTES;
-        let unfill = rows.unfilled.as_ref().filter(|_| is_swollen);
-        let unfill = unfill.and_then(|it| Unfill::of(&it.spec, rows.all().map(|it| &it.rows)));
-        // A batch outlasts its rows if a statement has rewritten them, or a restore has kept its identity.
-        let ends_with_its_rows = entry.zone_map.times.map(|it| it.last) == task.last_time(rows);
-        let has_all_rows = !original.is_removed() && rows.count() == entry.rows as usize;
-        let is_intact = has_all_rows
-            && !rows.are_blanked
-            && ends_with_its_rows
-            && (task.table.is_keyed() || !entry.digest.is_of_remains());
-        let record = |Placed { rows, positions }: &Placed, removed_rows| {
-            let part = || model::Part {
-                batch_digest: entry.batch_digest(),
-                batch_rows: entry.part.as_ref().map_or(entry.rows, |part| part.batch_rows),
-                positions: positions::encode(positions),
-            };
-            BatchRecord {
-                batch: entry.batch.clone(),
-                rows: rows.num_rows(),
-                original: (!is_intact).then_some(*original),
-                within: task.table.is_keyed().then(|| (Position::of(entry), part())),
-                removed_rows,
-                unfill: unfill.clone(),
-                has_all_rows: has_all_rows && !is_intact && !task.table.is_keyed(),
-            }
-        };
-        if let Some(superseded) = rows.superseded.as_ref().filter(|it| !it.positions.is_empty()) {
-            self.superseded.end_batch(record(superseded, None));
-        }
-        let removed_rows = NonZeroUsize::new((entry.rows as usize).saturating_sub(rows.count()));
-        let removed_rows = removed_rows.filter(|_| task.table.is_keyed());
-        self.counting.end_batch(record(&rows.counting, removed_rows));
-        Ok(())
-    }
-
-    /// The part, and the contents of each of its files.
-    fn finish(self, task: &WritePart) -> Result<(Part, Vec<Bytes>)> {
-        let finish = |file: PartWriter, superseded| {
-            let (rows, bytes) = (file.rows(), file.finish(task.request.generation, superseded)?);
-            let name = PartName {
-                partition: task.request.shard.partition,
-                through: Position::of(&task.batches[self.remains.len() - 1].entry),
-                has_all_versions: task.request.has_all_versions,
-                rows,
-                fingerprint: task.fingerprint(&self.remains),
-                checksum: PartName::checksum_of(&bytes),
-            };
-            Result::<_>::Ok(((name, bytes.len() as u64), bytes))
-        };
-        let has_superseded = self.superseded.rows() > 0;
-        let other = has_superseded.then(|| finish(self.superseded, None)).transpose()?;
-        let (superseded, other) = other.unzip();
-        let ((file, bytes), own) = finish(self.counting, superseded)?;
-        Ok((
-            Part { file, bytes, superseded, times: None },
-            [own].into_iter().chain(other).collect(),
-        ))
-    }
-}
 
 impl WritePart {
     fn schema(&self) -> SchemaRef {

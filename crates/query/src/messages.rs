@@ -1,5 +1,9 @@
 //! What the nodes of a merge tree say to each other.
 
+mod cursors;
+mod shuffles;
+mod sides;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -9,12 +13,16 @@ use tallyfold_model::{
     Table, TableId, TimeSpan, Version,
 };
 use tallyfold_net::{Method, Purpose, Request};
-use tallyfold_sql::SideVersion;
 
+pub use self::{
+    cursors::{Consumer, NextRows, OpenRows, RowPage, Share},
+    shuffles::{MergeSlice, Merged, Pull, Pulled, SpillGroups, SpillMetadata},
+    sides::{
+        FetchSide, FetchedSide, ListSideChanges, LocateSide, SideChanges, SidePage, StoredSide,
+    },
+};
 use crate::fingerprint::Fingerprinting;
 use crate::log::{QueryId, Serial};
-use crate::slice::{Sample, Slice};
-
 use crate::rounds::Focus;
 use crate::scheduled::Call;
 
@@ -299,172 +307,17 @@ pub struct Strays {
 #[derive(Serialize, Deserialize)]
 pub struct Recall(pub Origin, pub u32);
 
-/// From a worker to a gateway: some rows of a join's small side.
-#[derive(Serialize, Deserialize)]
-pub struct FetchSide {
-    pub origin: Origin,
-    pub version: SideVersion,
-    /// The fingerprints of the first keys that are wanted, unless all are.
-    pub keys: Option<Bytes>,
-    /// The [`SidePage::next`] of the last page, unless this is for the first.
-    pub from: Option<(u64, u64)>,
-}
-
-/// The reply to a [`FetchSide`].
-#[derive(Serialize, Deserialize)]
-pub struct SidePage {
-    /// Batches of rows, one after the other.
-    pub rows: Bytes,
-    /// Unless this page is the last: the edition of the gateway's copy, and a position in it.
-    pub next: Option<(u64, u64)>,
-}
-
-/// From a worker to a gateway: where are the rows of a side that stays on the workers?
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct LocateSide(pub Origin, pub SideVersion);
-
-/// The rows that a streamed fragment gives for these pieces.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct StoredSide {
-    /// What it has in common with the same rows of other snapshots.
-    pub family: SideVersion,
-    pub task: Task,
-    pub pieces: Vec<Piece>,
-    /// The [windows](tallyfold_sql::RowStream::encode_windows) that make the side of those rows, if any.
-    #[serde(default, with = "tallyfold_model::since_v12")]
-    pub windows: Option<Bytes>,
-}
-
-/// From a worker to another: how have a stored side's rows changed in this piece's span?
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ListSideChanges(pub Task, pub Piece);
-
-/// The rows that have begun to count, and those that have ceased to, each as a run of batches.
-#[derive(Serialize, Deserialize)]
-pub struct SideChanges {
-    pub began: Bytes,
-    pub ceased: Bytes,
-}
-
-/// From a worker to a gateway: the calls by which it has fetched some of such a side.
-#[derive(Serialize, Deserialize)]
-pub struct FetchedSide(pub SideVersion, pub Vec<Edge>);
-
 /// Names one shuffle, or one cursor.
 pub type Ticket = [u8; 8];
 
 /// How long a worker keeps what it has spilled, if it hears nothing of it.
 pub const LEASE: Duration = Duration::from_secs(20);
 
-/// Fold your copy of this piece, and keep its groups for a shuffle.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct SpillGroups(pub Ticket, pub Task, pub Piece);
-
-/// The reply to a [`SpillGroups`].
-#[derive(Serialize, Deserialize)]
-pub struct SpillMetadata {
-    pub samples: Vec<Sample>,
-    pub rows_scanned: u64,
-}
-
 /// Renews the lease on all that is spilled under a ticket, or ends it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Keep {
     pub ticket: Ticket,
     pub is_wanted: bool,
-}
-
-/// Send those of a partition's spilled groups that lie in this slice.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Pull {
-    pub ticket: Ticket,
-    pub partition: PartitionId,
-    pub slice: Slice,
-}
-
-/// The reply to a [`Pull`].
-#[derive(Serialize, Deserialize)]
-pub struct Pulled {
-    pub coverage: Coverage,
-    pub states: Bytes,
-    /// What a regrouping has made of the groups that only this partition has. They are not among the states.
-    #[serde(default, with = "tallyfold_model::since_v12")]
-    pub regrouped: Option<Bytes>,
-}
-
-impl Pulled {
-    pub fn size_bytes(&self) -> usize {
-        self.states.len() + self.regrouped.as_ref().map_or(0, Bytes::len)
-    }
-}
-
-/// Pull this slice from all of these, and finish its groups.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct MergeSlice {
-    pub ticket: Ticket,
-    pub task: Task,
-    /// Each partition, the snapshot that it must be covered through, and who has it spilled.
-    pub sources: Vec<(PartitionId, Snapshot, NodeId)>,
-    pub slice: Slice,
-    /// Whether to wait long for a silent source, since haste has already failed.
-    pub is_patient: bool,
-}
-
-/// The reply to a [`MergeSlice`].
-#[derive(Serialize, Deserialize)]
-pub enum Merged<Rows = Bytes> {
-    /// With what each source sent.
-    Rows { rows: Rows, pulled_bytes: Vec<u32> },
-    /// These sources did not send theirs.
-    Lost(Vec<PartitionId>),
-}
-
-/// Sort your copy of some rows, keep a cursor on them, and send the page that begins at an offset.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct OpenRows {
-    pub ticket: Ticket,
-    pub task: Task,
-    pub piece: Piece,
-    /// The part of the piece whose batches are read.
-    pub span: Span,
-    pub share: Share,
-    /// How many of these rows the caller has had already, perhaps from another replica.
-    pub offset: u64,
-    pub page_bytes: u32,
-    pub consumer: Consumer,
-}
-
-/// Who reads a cursor.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub enum Consumer {
-    Gateway,
-    /// A worker that joins its own rows to these. It wants those whose first column has one of these
-    /// fingerprints, or else all.
-    Join(Option<Bytes>),
-}
-
-/// Which of a partition's rows a cursor has.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Share {
-    /// Those that need no other partition's, after any window functions.
-    Private,
-    /// Those whose window partition may have rows elsewhere, before the window functions.
-    Strays,
-}
-
-/// Send a cursor's next page, which must begin at this offset.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct NextRows {
-    pub ticket: Ticket,
-    pub offset: u64,
-}
-
-/// Some rows of a cursor. After the last, the cursor is gone.
-#[derive(Serialize, Deserialize)]
-pub struct RowPage {
-    pub rows: Bytes,
-    pub is_last: bool,
-    pub rows_scanned: u64,
 }
 
 /// Keep this piece's rows for the query's later calls, even if they expire. The lease is renewed by [`Keep`].
