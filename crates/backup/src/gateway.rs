@@ -5,7 +5,7 @@ use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{
     Code, Entry, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
-    TimeSpan, Version,
+    TimeSpan,
 };
 use tallyfold_net::Net;
 
@@ -131,9 +131,7 @@ impl Backups {
         for holder in self.holders(shard.partition) {
             match ask_holder(&self.net, holder, &task, task.request.location.part_timeout()).await {
                 Ok(mut reply) => {
-                    if self.net.versions().has(Version::V12) {
-                        reply.note_times(&task.batches);
-                    }
+                    reply.note_times(&task.batches);
                     return Ok(reply);
                 }
                 Err(error) if error.code == Code::BadRequest => return Err(error.at(holder)),

@@ -245,6 +245,7 @@ fn held_in(view: &View, worker: NodeId, follow: &Follow) -> Vec<(PartitionId, Sn
 }
 
 pub(crate) fn serve(node: &Arc<Node>) {
+    // A worker of version 12 with an empty disk asks so, until its first page tells it the active version.
     node.serve(|node, worker, follow: Follow| async move {
         Ok(answer(node, worker, follow.into()).await?.0)
     });

@@ -23,7 +23,7 @@ use crate::{
     endpoint::{Destination, Endpoint, Transport},
     lifts::Lifts,
     losses::Losses,
-    request::{Letter, Outcome, bounded, decode_reply, encode, refusal, refusal_with_reason},
+    request::{Letter, Outcome, bounded, decode_reply, encode, refusal},
 };
 
 /// How long a failed call is held against a node that is not heard from again.
@@ -133,7 +133,7 @@ impl Net {
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
         let (last_queried, lifts) = (self.last_queried.clone(), self.lifts.clone());
-        let (losses, versions, me) = (self.losses.clone(), self.watch_versions(), self.me());
+        let (losses, versions) = (self.losses.clone(), self.watch_versions());
         let (parking, host) = (self.parking.clone(), self.host().clone());
         self.endpoint.consensus_methods.write().extend(R::IS_CONSENSUS.then_some(R::METHOD.id));
         self.endpoint.register(
@@ -145,8 +145,6 @@ impl Net {
                 let work = losses
                     .decode(&body)
                     .map(|request: R| (request.linger(), handler(from, request)));
-                let knows_reasons = from == me || versions.borrow().has(Version::V12);
-                let refusal = if knows_reasons { refusal_with_reason } else { refusal };
                 let lifts = (R::METHOD.purpose == Purpose::Ledger).then(|| lifts.clone());
                 let may_park = R::IS_BULKY && versions.borrow().has(Version::V13);
                 let parking = may_park.then(|| (parking.clone(), host.clone()));

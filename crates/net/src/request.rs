@@ -142,8 +142,8 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Outcome<T> {
     Done(T),
+    /// A node of version 12 sends this until it has heard that its version is active.
     Refused(Error),
-    /// It needs version 12.
     RefusedWithReason(WholeError),
     /// It needs version 13.
     Parked(Ticket),
@@ -164,11 +164,7 @@ pub(crate) fn decode_reply<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     decode::<Outcome<T>>(bytes)?.into_result()
 }
 
-/// An error as the reply to any request, from a node of any version.
+/// An error as the reply to any request.
 pub(crate) fn refusal(error: Error) -> Letter {
-    Letter::of(encode(&Outcome::<()>::Refused(error)).unwrap_or_default())
-}
-
-pub(crate) fn refusal_with_reason(error: Error) -> Letter {
     Letter::of(encode(&Outcome::<()>::RefusedWithReason(error.into())).unwrap_or_default())
 }

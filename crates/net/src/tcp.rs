@@ -20,7 +20,6 @@ mod resolver;
 mod session;
 mod socket;
 mod tls;
-mod version_11;
 
 use std::sync::Arc;
 

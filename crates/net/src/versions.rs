@@ -22,7 +22,12 @@ impl Versions {
     /// Whether what a version has added may be sent or stored. It may be received sooner, from a node
     /// that has heard of the upgrade first.
     pub fn has(self, version: Version) -> bool {
-        version <= self.in_use().max(self.supported.oldest)
+        version <= self.usable()
+    }
+
+    /// The newest version that it [has](Self::has).
+    pub fn usable(self) -> Version {
+        self.in_use().max(self.supported.oldest)
     }
 
     /// The version whose layouts files must have. A node that its cluster has refused can still go back.

@@ -151,8 +151,7 @@ fn own_types(
         DataType::Decimal128(_, scale @ 0..) => {
             let widest = |scale| type_name(&DataType::Decimal128(MOST_DIGITS, scale));
             let plain_scale = UNDECLARED_DIGITS.1 as i8;
-            let places = typing::places_to_note(&plan, at, own)
-                .filter(|_| clock.version >= Version::V12 && scale <= plain_scale);
+            let places = typing::places_to_note(&plan, at, own).filter(|_| scale <= plain_scale);
             Some(match (typing::declared_type(&plan, at), places) {
                 (Some(declared), _)
                     if declared == *own && (places.is_none() || scale < plain_scale) =>

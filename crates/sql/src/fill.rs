@@ -16,13 +16,12 @@ use tallyfold_model::{self as model, Column, Error, Fill, Misfit, TableSpec, tim
 
 use crate::{
     Clock, Planner,
-    declare::rules::{catalog_of, columns_in, type_in_casts, visit_columns},
+    declare::rules::{catalog_of, columns_in, type_in_casts},
     error::{carry, unsupported},
-    error_of, full_name,
+    error_of,
     insert::check_assignable,
     names::unfilled_rows,
     planner::{guarded, typed},
-    quoted_name,
     relations::unnamed_scan,
     syntax::{self, sql_of},
 };
@@ -66,22 +65,6 @@ pub(crate) fn declare(
     let as_stored = if table.rules(at).is_time { "::text" } else { "" };
     let value = format!("CAST({} AS {}){as_stored}", uncast.value, type_in_casts(table, at));
     Ok(Fill { value, ..uncast })
-}
-
-/// The statement that writes the values of some fills into every row.
-pub(crate) fn as_update(table: &TableSpec, fills: &BTreeMap<usize, Fill>) -> Result<String> {
-    let assignment = |(&at, fill): (&usize, &Fill)| {
-        let mut value = syntax::parse_expr(&fill.value)?;
-        visit_columns(&mut value, |column| {
-            if let Ok(source) = position(&column.value) {
-                *column = ast::Ident::with_quote('"', &table.columns[source].name);
-            }
-        });
-        let as_shown = if table.rules(at).is_time { "::time" } else { "" };
-        Ok(format!("{} = {}{as_shown}", quoted_name(&table.columns[at].name), sql_of(&value)))
-    };
-    let assignments = fills.iter().map(assignment).collect::<Result<Vec<_>>>()?;
-    Ok(format!("UPDATE {} SET {}", full_name(&table.name), assignments.join(", ")))
 }
 
 /// Whether a fill is a constant other than NULL.

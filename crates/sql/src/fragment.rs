@@ -13,7 +13,7 @@ use datafusion::{
     },
     logical_expr::{Expr, ExprSchemable, lit},
 };
-use tallyfold_model::{Code, Error, Result, Table, TableId, TableSpec, Version, without_seed};
+use tallyfold_model::{Code, Error, Result, Table, TableId, Version, without_seed};
 use tallyfold_summary::Statistic;
 
 use crate::{
@@ -134,15 +134,11 @@ impl Fragment {
     }
 
     /// Fails if it computes something that a node of the cluster's version may not know.
-    pub(crate) fn require_known_to(&self, version: Version, table: &TableSpec) -> Result<()> {
+    pub(crate) fn require_known_to(&self, version: Version) -> Result<()> {
         if version >= Version::V13 {
             return Ok(());
         }
-        let schema = DFSchema::try_from(table.arrow_schema()).map_err(crate::error_of)?;
-        let is_new = |node: &Expr| {
-            Ok(crate::scalar::is_since_version_13(node)
-                || version < Version::V12 && crate::scalar::is_since_version_12(node, &schema))
-        };
+        let is_new = |node: &Expr| Ok(crate::scalar::is_since_version_13(node));
         match self.expressions().any(|it| it.exists(is_new).unwrap_or(true)) {
             true => Err(Error::new(
                 Code::Unsupported,
@@ -157,32 +153,25 @@ impl Fragment {
         if version >= Version::V13 {
             return;
         }
-        self.expressions_mut().into_iter().for_each(|it| keep_calls_to(it, version));
+        self.expressions_mut().into_iter().for_each(keep_calls_to_version_12);
         let GroupPushdown { having, order, .. } = &mut self.pushdown;
         let order = order.iter_mut().map(|(value, _)| value);
-        order.chain(having).for_each(|it| keep_calls_to(it, version));
+        order.chain(having).for_each(keep_calls_to_version_12);
     }
 }
 
-/// Each builtin that has taken another's place, the version that brought it, and that other.
-const SUCCESSORS: [(&str, Version, &str); 2] = [
-    ("zoned_bucket", Version::V12, "calendar_bucket"),
-    ("exact product", Version::V13, "product_as"),
-];
-
-fn keep_calls_to(value: &mut Expr, version: Version) {
+fn keep_calls_to_version_12(value: &mut Expr) {
     let replace = |node: Expr| {
         if let Expr::ScalarFunction(call) = &node
-            && let Some((.., earlier)) =
-                SUCCESSORS.iter().find(|(name, since, _)| *name == call.name() && version < *since)
+            && call.name() == "exact product"
         {
-            return Ok(Transformed::yes(crate::scalar::call(earlier, call.args.clone())));
+            return Ok(Transformed::yes(crate::scalar::call("product_as", call.args.clone())));
         }
         let Some((lookup @ Lookup { residual: Some(_), .. }, arguments)) = Lookup::of(&node) else {
             return Ok(Transformed::no(node));
         };
         let mut lookup = lookup.clone();
-        lookup.residual.iter_mut().for_each(|it| keep_calls_to(it, version));
+        lookup.residual.iter_mut().for_each(keep_calls_to_version_12);
         Ok(Transformed::yes(lookup.call(arguments.into())))
     };
     *value = std::mem::take(value).transform_up(replace).expect("no replacement fails").data;

@@ -17,7 +17,7 @@ use datafusion::{
     },
 };
 use tallyfold_model::{
-    Catalog, Code, Error, PlainView, Table, TemporarySchema, Version, ViewId, ViewSecurity,
+    Catalog, Code, Error, PlainView, Table, TemporarySchema, ViewId, ViewSecurity,
 };
 
 use crate::{
@@ -92,11 +92,6 @@ pub(crate) fn create(
         ));
     };
     let reads_user = barrier::name_user(&mut create.query.clone(), Some(""))?;
-    if (is_barrier || reads_user) && clock.version < Version::V12 {
-        return Err(unsupported(
-            "a view with a security barrier or current_user needs `tallyfold cluster finalize`",
-        ));
-    }
     let mut is_temporary = create.temporary;
     visit_sources(&mut create.query.clone(), |_, read| {
         is_temporary |= read.and_then(TemporarySchema::of).is_some()

@@ -347,9 +347,7 @@ impl Planner {
                 typing::check_conversions(&plan)?;
                 let fragment = ddl::view_fragment(typing::typed(plan, None)?)?;
                 let table = fragment.table;
-                fragment
-                    .require_known_to(clock.version, &catalog.tables[&table].spec)
-                    .map_err(crate::error::carry)?;
+                fragment.require_known_to(clock.version).map_err(crate::error::carry)?;
                 if [&name, &catalog.tables[&table].spec.name]
                     .iter()
                     .any(|it| TemporarySchema::of(it).is_some())

@@ -20,7 +20,7 @@ impl Shared {
     pub(super) async fn await_turns(&self, parts: &Parts, permit: &mut Permit<'_>) -> Result<()> {
         let is_bulk =
             |part: &&Commit| part.route.is_some() && part.rows >= Effort::FEWEST_BULK_ROWS;
-        if !parts.iter().any(|part| is_bulk(&part)) || !self.net.versions().has(Version::V12) {
+        if !parts.iter().any(|part| is_bulk(&part)) {
             return Ok(());
         }
         let (layout, patience) = (self.ledger.layout(), permit.stand_aside());

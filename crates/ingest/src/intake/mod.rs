@@ -175,7 +175,6 @@ impl Intake {
             restorer: Packer::new(host.clone(), restored_bytes, unpacking),
             deltas: DeltaEncoder::new(
                 host.clone(),
-                net.watch_versions(),
                 dictionaries.unwrap_or_else(|| Dictionaries::in_memory(config)),
             ),
             window: Window::new(host.clone(), budget.clone()),

@@ -165,15 +165,6 @@ impl Request for TakeLease {
     const METHOD: Method = method(53);
 }
 
-impl Request for RelayCommit {
-    type Reply = Committed;
-    const METHOD: Method = method(54);
-
-    fn linger(&self) -> Linger {
-        self.allowed_linger()
-    }
-}
-
 impl Request for RelayCommit<CompactParts> {
     type Reply = Committed;
     const METHOD: Method = method(170);
@@ -214,9 +205,6 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
             relay(state, worker, request.map(Parts::from), rests_on)
         },
     );
-    net.serve_with((net.clone(), ledger.clone()), |state, worker, request: RelayCommit| {
-        relay(state, worker, request, BTreeSet::new())
-    });
     net.serve_with(
         (net.clone(), ledger.clone()),
         |state, worker, it: RelayCommit<CompactParts>| {
@@ -421,10 +409,8 @@ impl Relayed {
         provisional.retain(|&position| !self.relay.follower.covers(position));
         let Committed { outcome, home, beat } = if !provisional.is_empty() {
             self.relay.change(&RelayProvisional(request.map(Into::into), provisional)).await?
-        } else if self.relay.net.versions().has(RelayCommit::<CompactParts>::SINCE) {
-            self.relay.change(&request.map(CompactParts::from)).await?
         } else {
-            self.relay.change(&request.map(Parts::clone)).await?
+            self.relay.change(&request.map(CompactParts::from)).await?
         };
         *self.beat.lock() = beat.map(|beat| (beat.seen_from(leaves), leaves));
         let (table, zone_map) = (parts.table(), parts.zone_map());

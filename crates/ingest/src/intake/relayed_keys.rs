@@ -4,8 +4,6 @@
 //! high-water mark shows that only once its feed has come as far. Until then an answer is *provisional*: a
 //! commit that rests on it names its position in the log, and is refused if the ledger lacks that.
 
-mod version_11;
-
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -83,7 +81,6 @@ impl Request for MayHaveLostRows {
 
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger) {
-    version_11::serve(net, ledger);
     net.serve_with(ledger.clone(), |ledger, _, LookUpKeys(table, claim, unmet)| async move {
         Ok((look_up(&ledger, table, claim, unmet).await?, ledger.log_position()))
     });
@@ -116,17 +113,17 @@ async fn look_up(ledger: &Ledger, table: TableId, claim: Claim, unmet: Unmet) ->
 impl LedgerClient {
     /// The owners of some keys.
     pub async fn look_up(&self, table: TableId, claim: Claim, unmet: Unmet) -> Result<Told> {
-        let answer = match self {
-            Self::Gateway { ledger, .. } => look_up(ledger, table, claim, unmet).await?,
-            Self::Worker(worker) if worker.relay.net.versions().has(LookUpKeys::SINCE) => {
+        match self {
+            Self::Gateway { ledger, .. } => {
+                Ok(Told { answer: look_up(ledger, table, claim, unmet).await?, provisional: None })
+            }
+            Self::Worker(worker) => {
                 let (answer, position) =
                     worker.relay.call(&LookUpKeys(table, claim, unmet)).await?;
                 let provisional = Some(position).filter(|&it| !worker.relay.follower.covers(it));
-                return Ok(Told { answer, provisional });
+                Ok(Told { answer, provisional })
             }
-            Self::Worker(worker) => version_11::look_up(&worker.relay, table, claim, unmet).await?,
-        };
-        Ok(Told { answer, provisional: None })
+        }
     }
 
     /// Whether the feed soon confirms the provisional answers of a position in the log.
@@ -143,14 +140,13 @@ impl LedgerClient {
     ) -> Result<Option<Snapshot>> {
         match self {
             Self::Gateway { ledger, .. } => ledger.hand_over(table, keys, lead_micros).await,
-            Self::Worker(worker) if worker.relay.net.versions().has(HandOverWithLead::SINCE) => {
+            Self::Worker(worker) => {
                 // If it fails, the next batch asks again.
                 let gateway =
                     self.relaying_gateway().ok_or_else(|| Error::unavailable("no gateway"))?;
                 let request = HandOverWithLead(table, keys, lead_micros);
                 worker.relay.net.call(gateway, &request, FEED_TIMEOUT).await
             }
-            Self::Worker(worker) => worker.relay.call(&version_11::HandOverKeys(table, keys)).await,
         }
     }
 

@@ -52,8 +52,8 @@ impl Shared {
     pub(super) async fn relay_part(&self, to: &Partition, keep: &Keep) -> bool {
         let LedgerClient::Worker(worker) = &self.ledger else { return false };
         let is_worthwhile = !to.replicas.contains(&self.net.me()) && self.seems_reachable(to);
-        let gateway = worker.relay.gateways().first().copied().filter(|_| is_worthwhile);
-        let Some(gateway) = gateway.filter(|_| self.net.versions().has(DeliverPart::SINCE)) else {
+        let Some(gateway) = worker.relay.gateways().first().copied().filter(|_| is_worthwhile)
+        else {
             return false;
         };
         // A call that ran out of time would make the gateway suspect, though the replicas may be to blame.

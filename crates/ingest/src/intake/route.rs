@@ -14,7 +14,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rustc_hash::FxHashMap;
 use tallyfold_ledger::{Claim, LookedUp};
-use tallyfold_model::{KeyFingerprint, Owners, PartitionId, Result, Table, TableId, Version};
+use tallyfold_model::{KeyFingerprint, Owners, PartitionId, Result, Table, TableId};
 
 use super::{
     Shared,
@@ -104,8 +104,7 @@ impl Shared {
         if routing.unknown_rows() > 0 {
             let homes =
                 if has_choice() { self.answering_homes(&routing, homes).await } else { homes() };
-            let leaves_times = has_choice() && self.net.versions().has(Version::V12);
-            let question = if leaves_times { Question::ClaimOwnTimes } else { Question::Claim };
+            let question = if has_choice() { Question::ClaimOwnTimes } else { Question::Claim };
             routing = self.ask(table.id, routing, homes.clone(), question).await?;
             if routing.unknown_rows() > 0 {
                 routing = self.ask(table.id, routing, homes, Question::ClaimOpenTimes).await?;

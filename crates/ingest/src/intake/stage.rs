@@ -15,7 +15,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tallyfold_codec::Reader;
 use tallyfold_host::{Host, Reservation};
-use tallyfold_ledger::{Commit, conflict};
+use tallyfold_ledger::Commit;
 use tallyfold_model::{
     Attempt, BatchId, Code, Error, NodeId, Result, RowOrigin, Shard, Snapshot, Table, TableId,
 };
@@ -48,8 +48,6 @@ pub struct StagedBatch {
 pub struct Provenance {
     /// Its identity names this.
     pub origin: Option<RowOrigin>,
-    /// Its whole identity, if it is to be the successor of a batch.
-    pub successor: Option<Arc<BatchId>>,
     /// The batch lasts as if it also had a row of this time.
     pub lasts_until: Option<i64>,
     /// An erasure of these does not spare the batch.
@@ -73,11 +71,6 @@ impl StagedBatch {
     /// Where its rows were first saved, unless they are new.
     pub fn origin(&self) -> Option<&RowOrigin> {
         self.provenance.origin.as_ref()
-    }
-
-    /// Its identity, if it is the successor of a batch.
-    pub fn successor(&self) -> Option<&Arc<BatchId>> {
-        self.provenance.successor.as_ref()
     }
 
     fn require_kept(&self) -> Result<()> {
@@ -204,12 +197,6 @@ impl Intake {
     }
 
     async fn free_identity(&self, table: &Table, provenance: &Provenance) -> Result<BatchId> {
-        if let Some(successor) = &provenance.successor {
-            return match self.0.ledger.find(table.id, successor).await? {
-                Some(_) => Err(conflict("rewritten the same table".into())),
-                None => Ok(BatchId::clone(successor)),
-            };
-        }
         let mut origin = provenance.origin.clone();
         // A batch that ends with its origin notes no time, so that it can share its producer with others.
         if let Some(RowOrigin::Batch(_, last_time)) = &mut origin

@@ -9,7 +9,6 @@ use tokio::time::{Instant, timeout};
 use super::{Cursor, Follower, Inner, Known, Progress, REPLY_TIMEOUT, Update};
 use crate::{
     Outdated,
-    cluster::Message,
     exceptions::ExceptionNews,
     feed::{Follow, FollowV12, HOLD, Page, held},
     tails::{COMPARISON_TIMEOUT, Compare, Tail},
@@ -118,12 +117,12 @@ impl Follower {
         let mut expected = self.0.expected.subscribe();
         let awaited = expected.wait_for(|&expected| Some(expected) > seen).map(drop);
         let mut call =
-            pin!(self.ask(source, FollowV12 { follow, may_gather, leaves_at_once }, limit));
+            pin!(cluster.call(source, FollowV12 { follow, may_gather, leaves_at_once }, limit));
         let unhurried = tokio::select! {
             biased;
             page = &mut call => Some(page?),
             () = self.0.page_wanted.notified(), if hold => {
-                call.set(self.ask(source, in_full().into(), REPLY_TIMEOUT + slack));
+                call.set(cluster.call(source, FollowV12::from(in_full()), REPLY_TIMEOUT + slack));
                 Some(call.as_mut().await?)
             }
             () = awaited, if hold && seen.is_some() => None,
@@ -131,7 +130,11 @@ impl Follower {
         let was_hurried = unhurried.is_none() && may_linger;
         if was_hurried && may_gather {
             // No page has been made yet that could be hurried.
-            call.set(self.ask(source, Follow { hold, knows_digests, ..in_full() }.into(), limit));
+            call.set(cluster.call(
+                source,
+                FollowV12::from(Follow { hold, knows_digests, ..in_full() }),
+                limit,
+            ));
         } else if was_hurried {
             cluster.net.hurry(source);
         }
@@ -147,7 +150,8 @@ impl Follower {
             self.0.hurries.lock().note(was_hurried);
         }
         if !self.0.digests.lock().fill_in(&mut page.news, page.digests) {
-            (page, exceptions) = self.ask(source, in_full().into(), REPLY_TIMEOUT + slack).await?;
+            (page, exceptions) =
+                cluster.call(source, FollowV12::from(in_full()), REPLY_TIMEOUT + slack).await?;
         }
         // The page moves the high-water mark on, which then vouches for all rows.
         self.compare_tails(source, page.through, slack).await?;
@@ -157,19 +161,6 @@ impl Follower {
         let update = self.take(page, exceptions, cursor);
         self.give_way_to_twin(&update.layout, was_away);
         Ok(Some(update))
-    }
-
-    async fn ask(
-        &self,
-        source: NodeId,
-        poll: FollowV12,
-        limit: Duration,
-    ) -> Result<(Page, Option<ExceptionNews>)> {
-        let cluster = &self.0.cluster;
-        match cluster.net.versions().has(FollowV12::SINCE) {
-            true => cluster.call(source, poll, limit).await.map(|it| (it.0, Some(it.1))),
-            false => cluster.call(source, poll.follow, limit).await.map(|page| (page, None)),
-        }
     }
 
     async fn compare_tails(&self, source: NodeId, newest: Snapshot, slack: Duration) -> Result<()> {
@@ -211,7 +202,7 @@ impl Follower {
         }
     }
 
-    fn take(&self, page: Page, exceptions: Option<ExceptionNews>, cursor: &Cursor) -> Update {
+    fn take(&self, page: Page, exceptions: ExceptionNews, cursor: &Cursor) -> Update {
         let Page {
             through,
             log_position,
@@ -235,11 +226,9 @@ impl Follower {
             amendment.apply(Arc::make_mut(&mut known.layout));
             self.0.cluster.learn(&known.layout);
         }
-        if let Some(news) = exceptions {
-            let held = held(&known.layout, self.0.cluster.me.id, cursor).map(|it| it.0).collect();
-            let span = (known.seen, through);
-            self.0.mirroring.change(|mirror| mirror.advance(span, held, catalog.as_deref(), news));
-        }
+        let own = held(&known.layout, self.0.cluster.me.id, cursor).map(|it| it.0).collect();
+        let span = (known.seen, through);
+        self.0.mirroring.change(|it| it.advance(span, own, catalog.as_deref(), exceptions));
         known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
         known.fences = fences.unwrap_or_else(|| known.fences.clone());
         known.timeline_ids = timeline_ids.unwrap_or_else(|| known.timeline_ids.clone());

@@ -2,7 +2,7 @@
 
 use tallyfold_model::{
     Attempt, Catalog, Code, Error, NodeId, PartitionId, RESTORING, Result, Snapshot, TableId,
-    TableSpec, Version, WriterId,
+    TableSpec, WriterId,
 };
 
 use super::Ledger;
@@ -141,13 +141,7 @@ impl Ledger {
         staged: Staged,
     ) -> Result<Snapshot> {
         let guards = transaction.steps().iter().filter_map(Step::guard);
-        let mut steps = Vec::from_iter(guards);
-        let has_tags = self.0.cluster.net.versions().has(Version::V12);
-        for mut step in transaction.steps().iter().cloned() {
-            let addendum = if has_tags { None } else { step.take_addendum() };
-            steps.push(step);
-            steps.extend(addendum);
-        }
+        let mut steps = Vec::from_iter(guards.chain(transaction.steps().iter().cloned()));
         if steps.iter().any(Step::declares) {
             steps.extend(self.catalog_bytes().map(Step::CatalogWithin));
         }

@@ -11,7 +11,7 @@ use serde::{
 use tallyfold_model::{Version, packed_in_version_11};
 
 use super::{
-    CountedRows, Spared, State, Step,
+    Spared, State,
     gaps::{GapDetail, Gaps},
 };
 
@@ -95,13 +95,5 @@ impl From<&Spared> for Serials {
         let end = (!slow.is_empty()).then_some(END_OF_STAGED);
         let runs = slow.iter().flat_map(|(&first, &count)| [first, count]);
         Self(staged.iter().copied().chain(end).chain(runs).collect())
-    }
-}
-
-impl Step {
-    /// Takes out what the positional layout has no place for, as a step that must follow this one.
-    pub(crate) fn take_addendum(&mut self) -> Option<Self> {
-        let Self::DeleteCounted(CountedRows { id, tested_by, .. }) = self else { return None };
-        Some(Self::NoteCriterion(*id, tested_by.take()?))
     }
 }

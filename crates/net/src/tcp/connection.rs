@@ -160,12 +160,10 @@ impl Connection {
         let mut stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         let mut packets = Packets::default();
         loop {
-            let mut packet = packets.read(&mut stream).await?;
+            let packet = packets.read(&mut stream).await?;
             self.session.lock().pulse.heard(Instant::now());
-            while !packet.is_empty() {
-                let frames = self.session.lock().read(&mut packet)?;
-                frames.into_iter().try_for_each(|frame| self.take(frame, endpoint, &mut inbox))?;
-            }
+            let frames = self.session.lock().read(packet)?;
+            frames.into_iter().try_for_each(|frame| self.take(frame, endpoint, &mut inbox))?;
         }
     }
 

@@ -16,7 +16,6 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use super::{
     arithmetic::{Coder, Decoder, Encoder},
     header_compression::{Head, HeaderCompressor},
-    version_11,
 };
 
 /// The most that the frames of one packet may take. It fits one segment of a loopback interface.
@@ -90,7 +89,7 @@ impl Frame {
     }
 
     /// All those of a packet.
-    fn read_all(heard: &mut HeaderCompressor, mut packet: Bytes) -> Result<Vec<Self>> {
+    pub fn read_all(heard: &mut HeaderCompressor, mut packet: Bytes) -> Result<Vec<Self>> {
         let (mut decoder, mut begun, mut plain_bytes) = (Decoder::new(&packet), Vec::new(), 0);
         while begun.is_empty() || !heard.code_end(&mut decoder, false) {
             let (head, start) = heard.code(&mut decoder, Head::default(), &[]);
@@ -120,37 +119,9 @@ impl Frame {
     }
 }
 
-/// What one direction of a connection has learned from its frames.
-pub enum Framing {
-    Shared(HeaderCompressor),
-    OfVersion11(Box<version_11::HeaderCompressor>),
-}
-
-impl Default for Framing {
-    fn default() -> Self {
-        Self::Shared(HeaderCompressor::default())
-    }
-}
-
-impl Framing {
-    /// Takes some frames off the front of a packet. `method_of` knows this side's open calls.
-    pub fn read(
-        &mut self,
-        method_of: impl FnOnce(CallId) -> Option<u8>,
-        packet: &mut Bytes,
-    ) -> Result<Vec<Frame>> {
-        match self {
-            Self::Shared(heard) => Frame::read_all(heard, std::mem::take(packet)),
-            Self::OfVersion11(heard) => {
-                heard.read(method_of, packet).map(|(head, body)| vec![Frame::of(head, body)])
-            }
-        }
-    }
-}
-
 /// The frames of one packet, while they are written.
 pub struct FrameWriter<'a> {
-    said: &'a mut Framing,
+    said: &'a mut HeaderCompressor,
     encoder: Encoder,
     tails: Vec<Bytes>,
     tail_bytes: usize,
@@ -159,7 +130,7 @@ pub struct FrameWriter<'a> {
 }
 
 impl<'a> FrameWriter<'a> {
-    pub fn new(said: &'a mut Framing) -> Self {
+    pub fn new(said: &'a mut HeaderCompressor) -> Self {
         Self { said, encoder: Encoder::new(), tails: Vec::new(), tail_bytes: 0, plain_bytes: 0 }
     }
 
@@ -176,15 +147,10 @@ impl<'a> FrameWriter<'a> {
     pub fn add(&mut self, frame: &Frame, method: u8, is_list: bool) {
         let body = if let Frame::Piece { body, .. } = frame { body } else { &Bytes::new() };
         let head = frame.head(method, is_list);
-        let tail = match self.said {
-            Framing::Shared(said) => {
-                if self.plain_bytes > 0 {
-                    said.code_end(&mut self.encoder, false);
-                }
-                body.slice(said.code(&mut self.encoder, head, body).1.len()..)
-            }
-            Framing::OfVersion11(said) => said.write(head, body).into(),
-        };
+        if self.plain_bytes > 0 {
+            self.said.code_end(&mut self.encoder, false);
+        }
+        let tail = body.slice(self.said.code(&mut self.encoder, head, body).1.len()..);
         self.tail_bytes += tail.len();
         self.tails.extend((!tail.is_empty()).then_some(tail));
         self.plain_bytes += PLAIN_HEAD_BYTES + body.len();
@@ -192,10 +158,8 @@ impl<'a> FrameWriter<'a> {
 
     /// It is empty if no frame was added.
     pub fn finish(mut self) -> Vec<u8> {
-        if let Framing::Shared(said) = self.said
-            && self.plain_bytes > 0
-        {
-            said.code_end(&mut self.encoder, true);
+        if self.plain_bytes > 0 {
+            self.said.code_end(&mut self.encoder, true);
         }
         let mut bytes = self.encoder.finish();
         bytes.reserve_exact(self.tail_bytes);
@@ -298,7 +262,7 @@ mod tests {
 
     /// Sends some packets over one connection, and says what each took.
     fn send<'a>(packets: impl Iterator<Item = &'a [Frame]>, is_list: bool) -> Vec<usize> {
-        let (mut said, mut heard) = (Framing::default(), HeaderCompressor::default());
+        let (mut said, mut heard) = (HeaderCompressor::default(), HeaderCompressor::default());
         let pass = |frames: &[Frame]| {
             let mut writer = FrameWriter::new(&mut said);
             frames.iter().for_each(|frame| writer.add(frame, 7, is_list));
@@ -361,29 +325,6 @@ mod tests {
         assert!(bytes < 100 * 3003, "{bytes}");
     }
 
-    #[test]
-    fn frames_for_version_11_have_the_bytes_that_its_release_gives_them() {
-        let mut chance = SmallRng::seed_from_u64(1);
-        let [mut said, mut heard] = [(); 2].map(|()| Framing::OfVersion11(Box::default()));
-        let mut checksum = 0;
-        for serial in 0..400 {
-            let length = [0, 30, 31, 5000, 17_000][chance.random_range(..5usize)];
-            let byte = |at: usize| {
-                if at.is_multiple_of(7) { chance.random() } else { (at % 7 * serial) as u8 }
-            };
-            let body = (0..length).map(byte).collect();
-            let head = Head { tag: serial as u8 % 8, call: serial as u16, ..Head::default() };
-            let frame = Frame::of(head, body);
-            let mut writer = FrameWriter::new(&mut said);
-            writer.add(&frame, 7, serial % 3 == 0);
-            let mut packet = Bytes::from(writer.finish());
-            checksum = crc32c::crc32c_append(checksum, &packet);
-            assert_eq!(heard.read(|_| Some(7), &mut packet).unwrap(), [frame]);
-            assert!(packet.is_empty());
-        }
-        assert_eq!(checksum, 4_263_189_035);
-    }
-
     fn bytes() -> impl Strategy<Value = Vec<u8>> {
         prop::collection::vec(prop_oneof![Just(0), Just(255), 0..20u8, any::<u8>()], 0..300)
     }
@@ -402,10 +343,8 @@ mod tests {
 
         #[test]
         fn any_bytes_are_refused_or_survive_a_round_trip(packet in bytes(), is_list: bool) {
-            for mut heard in [Framing::default(), Framing::OfVersion11(Box::default())] {
-                let frames = heard.read(|_| None, &mut packet.clone().into());
-                send(frames.iter().map(Vec::as_slice), is_list);
-            }
+            let frames = Frame::read_all(&mut HeaderCompressor::default(), packet.into());
+            send(frames.iter().map(Vec::as_slice), is_list);
         }
     }
 }

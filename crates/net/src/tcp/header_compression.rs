@@ -30,16 +30,6 @@ pub struct Head {
     pub is_list: bool,
 }
 
-impl Head {
-    pub fn has_body(self) -> bool {
-        self.tag < 4
-    }
-
-    pub fn is_reply(self) -> bool {
-        self.tag >> 1 == 1
-    }
-}
-
 /// What a number in a head stands for.
 #[derive(Clone, Copy)]
 enum Part {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tallyfold_host::Budget;
-use tallyfold_model::{Error, NodeId, Reason, Result, Version};
+use tallyfold_model::{Error, NodeId, Reason, Result};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::oneshot,
@@ -285,11 +285,6 @@ impl Pool {
         let Greeted { mut stream, gauge, site, address, serial, is_provisional, .. } = greeted;
         let now = Instant::now();
         connection.session.lock().pulse.heard(now);
-        // No frame outlasts its connection, so their coding need not wait until its version is active.
-        let ours = self.endpoint.versions.borrow().supported.newest;
-        if ours.min(greeted.versions.supported.newest) < Version::V12 {
-            connection.session.lock().keep_to_version_11();
-        }
         for link in self.links.lock().get_mut(&connection.peer).into_iter().flatten() {
             if Arc::ptr_eq(&link.connection, &connection) {
                 (link.since, link.serial, link.open) = (now, serial, Some((site.clone(), gauge)));

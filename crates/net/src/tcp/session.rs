@@ -13,7 +13,8 @@ use tallyfold_model::{Code, Error, Result};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    frame::{CallId, Frame, FrameWriter, Framing, Leg, MAX_CALLS, SMALL_BYTES, violation},
+    frame::{CallId, Frame, FrameWriter, Leg, MAX_CALLS, SMALL_BYTES, violation},
+    header_compression::HeaderCompressor,
     outbox::Outbox,
     pulse::{PATIENCE, Pulse},
 };
@@ -27,8 +28,8 @@ pub struct Session {
     outbox: Outbox,
     /// When the outbox must be written, if it holds anything.
     due: Option<Instant>,
-    said: Framing,
-    heard: Framing,
+    said: HeaderCompressor,
+    heard: HeaderCompressor,
     /// Our calls, by their numbers.
     calls: Vec<Option<Call>>,
     /// How many of them should be answered soon.
@@ -60,8 +61,8 @@ impl Session {
             pulse: Pulse::new(now),
             outbox: Outbox::default(),
             due: None,
-            said: Framing::default(),
-            heard: Framing::default(),
+            said: HeaderCompressor::default(),
+            heard: HeaderCompressor::default(),
             calls: Vec::new(),
             urgent_calls: 0,
             serving: BTreeMap::new(),
@@ -177,15 +178,9 @@ impl Session {
         self.due
     }
 
-    /// Says, before any packet has passed, that one of the two nodes knows no later version.
-    pub fn keep_to_version_11(&mut self) {
-        [self.said, self.heard] = [(); 2].map(|()| Framing::OfVersion11(Box::default()));
-    }
-
-    /// Takes some frames off the front of a packet.
-    pub fn read(&mut self, packet: &mut Bytes) -> io::Result<Vec<Frame>> {
-        let method_of = |id| Some(self.calls.get(usize::from(id))?.as_ref()?.method);
-        self.heard.read(method_of, packet)
+    /// The frames of a packet.
+    pub fn read(&mut self, packet: Bytes) -> io::Result<Vec<Frame>> {
+        Frame::read_all(&mut self.heard, packet)
     }
 
     /// The frames of the next packet, and what each of them is for and takes, less the end of their code.

@@ -1,4 +1,4 @@
-use tallyfold_model::{Code, Error, Reason, Version, VersionRange};
+use tallyfold_model::{Code, Error, Reason, Version};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tokio::time::Instant;
 
@@ -135,17 +135,14 @@ async fn a_panic_stops_the_node_unless_it_is_a_querys() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_error_keeps_its_reason_once_every_node_can_read_that() {
+async fn an_error_keeps_its_reason() {
     let network = MemoryNetwork::new(0);
     let caller = network.attach(&member(0, "a"), host());
     let callee = network.attach(&member(1, "b"), host());
     caller.learn(&member(1, "b"));
-    let since_v11 = VersionRange { oldest: Version::V11, ..VersionRange::SUPPORTED };
-    [&caller, &callee].iter().for_each(|net| net.set_supported(since_v11));
     callee.serve(async |_, Wait| Err(Error::new(Code::BadValue, "").because(Reason::NotUtf8)));
     let reason = async |net: &Net| net.call(NodeId(1), &Wait, LONG).await.unwrap_err().reason;
-    assert_eq!((reason(&caller).await, reason(&callee).await), (None, Some(Reason::NotUtf8)));
-    callee.activate(Version::V12);
+    assert_eq!(reason(&callee).await, Some(Reason::NotUtf8));
     assert_eq!(reason(&caller).await, Some(Reason::NotUtf8));
 }
 

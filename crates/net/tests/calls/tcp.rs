@@ -1,5 +1,5 @@
 use futures::future::join_all;
-use tallyfold_model::{Code, Version, VersionRange};
+use tallyfold_model::Code;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -36,22 +36,7 @@ async fn repeat_echo(net: &Net) {
 
 #[tokio::test]
 async fn messages_of_every_size_arrive_whole_and_unmixed() {
-    assert_every_size_arrives(&pair().await.0).await;
-}
-
-#[tokio::test]
-async fn so_they_do_at_a_node_of_version_11() {
-    let (a, b) = pair().await;
-    a.net.set_supported(VersionRange { oldest: Version::V11, ..VersionRange::SUPPORTED });
-    b.net.set_supported(VersionRange { oldest: Version::FIRST, newest: Version::V11 });
-    assert_every_size_arrives(&a).await;
-    repeat_echo(&a.net).await;
-    let before = a.net.traffic().bytes_for(Purpose::Copy);
-    repeat_echo(&a.net).await;
-    assert_eq!(a.net.traffic().bytes_for(Purpose::Copy) - before, 100 * (1 + 8));
-}
-
-async fn assert_every_size_arrives(a: &Node) {
+    let (a, _b) = pair().await;
     let sizes = [0, 1, 127, 16_381, 16_383, 58_990, 59_001, 3 << 20].repeat(4);
     let calls = sizes.into_iter().enumerate().map(async |(call, size)| {
         let body: Bytes = (0..size).map(|at: usize| (at / 7 + call) as u8).collect();

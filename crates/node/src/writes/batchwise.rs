@@ -54,7 +54,7 @@ pub(super) type Parts = Vec<(PartitionId, Entry)>;
 impl Front {
     /// The parts of each batch that stands for an identity at a snapshot, in the ledger's order. It is `None`
     /// if they are too many, or if a loss has left the rows of one identity in several places of that order.
-    pub(super) async fn current_batches(
+    async fn current_batches(
         &self,
         table: &Table,
         at: Snapshot,
@@ -187,7 +187,7 @@ impl<'a> Writer<'a> {
     }
 
     /// The rows that the transaction sees of each of some batches, in order.
-    pub(super) fn fetch_each(
+    fn fetch_each(
         &self,
         committed: &Arc<Table>,
         batches: Vec<Parts>,
@@ -206,14 +206,14 @@ impl<'a> Writer<'a> {
     }
 
     /// What a part of the statement would do if the table had just these rows.
-    pub(super) async fn changes_among(&self, part: &Part, rows: &RecordBatch) -> Result<HeldRows> {
+    async fn changes_among(&self, part: &Part, rows: &RecordBatch) -> Result<HeldRows> {
         let (front, table) = (self.front, self.table);
         let found = self.read(part.select()?, Overlay::default().replacing(table, rows)?).await;
         let mut changes = found?.rows.map(|rows| part.changes(&table.spec, &rows?));
         HeldRows::read(&front.sandboxed, &mut changes, usize::MAX).await
     }
 
-    pub(super) async fn count_by(&mut self, select: &Select, outcome: &mut Answer) -> Result<u64> {
+    async fn count_by(&mut self, select: &Select, outcome: &mut Answer) -> Result<u64> {
         let row = self.query(select, outcome).await?.try_next().await?;
         Ok(row.ok_or_else(Error::met_a_bug)?.column(0).as_primitive::<Int64Type>().value(0) as u64)
     }
@@ -221,14 +221,14 @@ impl<'a> Writer<'a> {
 
 /// Small batches, which share a query.
 #[derive(Default)]
-pub(super) struct Group {
-    pub pieces: Vec<Piece>,
+struct Group {
+    pieces: Vec<Piece>,
     bytes: usize,
 }
 
 impl Group {
     /// As [`Self::add`]. After the last piece it gives those that are left.
-    pub fn add_or_end(&mut self, piece: Option<Piece>) -> Vec<Piece> {
+    fn add_or_end(&mut self, piece: Option<Piece>) -> Vec<Piece> {
         match piece {
             Some(piece) => self.add(piece),
             None => std::mem::take(self).pieces,
@@ -236,14 +236,14 @@ impl Group {
     }
 
     /// Gives all its pieces once they are enough for a query, and until then none.
-    pub fn add(&mut self, piece: Piece) -> Vec<Piece> {
+    fn add(&mut self, piece: Piece) -> Vec<Piece> {
         self.bytes += weight_bytes(&self.pieces.push_mut(piece).1);
         if self.bytes < QUERY_BYTES { Vec::new() } else { std::mem::take(self).pieces }
     }
 }
 
 /// The rows of a large batch take several queries.
-pub(super) fn cut_for_queries(rows: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+fn cut_for_queries(rows: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
     let mut start = 0;
     std::iter::from_fn(move || {
         let mut count = Some(rows.num_rows() - start).filter(|&it| it > 0)?;

@@ -1,8 +1,7 @@
 //! Writes to a table with a primary key.
 //!
 //! A new row for a key supersedes the old one, as in any batch, so an `UPDATE` removes nothing. A
-//! transaction adds one row for each key, beside the versions in its [successors](super::successors), and
-//! [notes](super::reads) what each key had before.
+//! transaction adds one row for each key, and [notes](super::reads) what each key had before.
 
 use std::{cmp::Ordering, sync::Arc};
 
@@ -12,7 +11,7 @@ use arrow::{
     datatypes::Int64Type,
     util::display::array_value_to_string,
 };
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use hashbrown::{HashMap, HashSet};
 use tallyfold_model::{Catalog, Code, Error, PrimaryKey, Reason, Result, Snapshot};
 use tallyfold_query::Overlay;
@@ -100,7 +99,6 @@ impl Writer<'_> {
         let own = rows_where(&found, |row| own_keys.get(hashes[row]) == Some(true))?;
         self.note_read(key, &found, &hashes, snapshot, digest).await?;
         self.remove_own(&own, &key.columns).await?;
-        self.remove_from_successors(&removed, &key.columns).boxed().await?;
         self.remove_committed(&removed, &key.columns, snapshot).await?;
         let memory = &self.front.sandboxed;
         self.reads().own_keys.set(&key_hashes(key, &removed)?, false, memory).await?;
@@ -351,21 +349,6 @@ impl Proposed {
             .map(|(hash, _)| *hash)
             .collect()
     }
-}
-
-/// The row that counts of each key: the last one with the highest version.
-pub(super) fn current_versions(key: &PrimaryKey, rows: &RecordBatch) -> Result<RecordBatch> {
-    let versions = key.version_column.map(|at| rows.column(at));
-    let compare = versions.map(|it| make_comparator(it, it, SortOptions::new(false, true)));
-    let (compare, hashes) = (compare.transpose().map_err(too_large)?, key_hashes(key, rows)?);
-    let mut winners = HashMap::new();
-    for (row, hash) in hashes.iter().enumerate() {
-        let winner = winners.entry(hash).or_insert(row);
-        if compare.as_ref().is_none_or(|compare| compare(row, *winner).is_ge()) {
-            *winner = row;
-        }
-    }
-    rows_where(rows, |row| winners[&hashes[row]] == row)
 }
 
 pub(super) fn key_hashes(key: &PrimaryKey, rows: &RecordBatch) -> Result<Vec<u128>> {

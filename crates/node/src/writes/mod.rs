@@ -34,7 +34,6 @@ mod revivals;
 mod serial;
 mod shared_batches;
 mod statement;
-mod successors;
 mod touched;
 mod validation;
 
@@ -95,9 +94,8 @@ struct PendingRows {
     /// None of them is empty.
     buffers: BTreeMap<Lineage, Buffer>,
     staged: Vec<Arc<StagedBatch>>,
-    /// What they would take in memory, apart from those of successors.
+    /// What they would take in memory.
     bytes: usize,
-    successor_bytes: usize,
 }
 
 impl Writes {
@@ -214,7 +212,6 @@ impl Front {
             }
             Change::Step(step, dependencies, then) => {
                 if let Step::AlterTable(alter) = &*step {
-                    writes.require_one_kind_of_fill(alter)?;
                     // A new declaration must hold for the rows of the present.
                     altered = Some((alter.id, alter.spec.clone()));
                     binding.at = ReadAt::present(request.pinned);
@@ -248,17 +245,13 @@ impl Front {
                 drop(before(deadline, binding.run(&unread, Overlay::default())).await?);
                 continue;
             }
-            let mut order;
+            let order;
             (*answer, order) = before(deadline, binding.run(&part, Overlay::default())).await?;
             before(deadline, require_no_flaw(answer)).await?;
             if let Some((id, spec)) = &altered {
-                let finding = || self.finds_superseded_flaw(writes, *id, &binding, &part).boxed();
+                let finding = || self.finds_superseded_flaw(*id, &binding, &part).boxed();
                 if spec.primary_key.is_some() && before(deadline, finding()).await? {
                     writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
-                }
-                let filling = self.fill_by_successors(writes, order.as_ref(), answer, &part);
-                if before(deadline, filling.boxed()).await? {
-                    order = None;
                 }
             }
             if let Some(order) = order {
@@ -335,14 +328,7 @@ impl BatchCount {
 
 impl PendingRows {
     fn new(table: Arc<Table>) -> Self {
-        Self {
-            table,
-            reserved: None,
-            buffers: BTreeMap::new(),
-            staged: Vec::new(),
-            bytes: 0,
-            successor_bytes: 0,
-        }
+        Self { table, reserved: None, buffers: BTreeMap::new(), staged: Vec::new(), bytes: 0 }
     }
 
     /// Gives a pending table an id under which workers will keep its rows.
@@ -382,15 +368,14 @@ impl Front {
     async fn stage(
         &self,
         table: &Arc<Table>,
-        Lineage { lifetime, origin, successor }: Lineage,
+        Lineage { lifetime, origin }: Lineage,
         rows: RecordBatch,
         copied: Option<CopiedRows>,
     ) -> Result<Arc<StagedBatch>> {
         if copied.is_some_and(|it| it.may_be_erased(&self.ledger)) {
             return Err(Provenance::overtaken_by_erasure());
         }
-        let provenance =
-            Provenance { origin, successor, lasts_until: lifetime.last_time(), copied };
+        let provenance = Provenance { origin, lasts_until: lifetime.last_time(), copied };
         self.intake.stage_updated(table, rows, provenance).await.map(Arc::new)
     }
 }

@@ -15,9 +15,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use futures::TryStreamExt;
 use hashbrown::HashMap;
 use tallyfold_ingest::StagedBatch;
-use tallyfold_model::{
-    Attempt, BatchId, Code, Entry, Error, Predicate, Result, RowOrigin, Snapshot, Table,
-};
+use tallyfold_model::{Attempt, Code, Entry, Error, Predicate, Result, RowOrigin, Snapshot, Table};
 use tallyfold_query::predicate_among_each;
 use tallyfold_sql::{RowSet, row_hashes};
 use tokio::time::sleep;
@@ -45,26 +43,19 @@ pub(super) struct Lineage {
     pub lifetime: Lifetime,
     /// `None` for rows that the transaction has inserted.
     pub origin: Option<RowOrigin>,
-    /// The identity of their batch, if they are all the rows of a [successor](super::successors).
-    pub successor: Option<Arc<BatchId>>,
 }
 
 impl Lineage {
-    pub const INSERTED: Self =
-        Self { lifetime: Lifetime::OfNewBatch, origin: None, successor: None };
+    pub const INSERTED: Self = Self { lifetime: Lifetime::OfNewBatch, origin: None };
 
     pub fn of(batch: &StagedBatch, table: &Table) -> Self {
-        Self {
-            lifetime: Lifetime::of(batch, table),
-            origin: batch.origin().cloned(),
-            successor: batch.successor().cloned(),
-        }
+        Self { lifetime: Lifetime::of(batch, table), origin: batch.origin().cloned() }
     }
 
     pub fn of_committed(batch: &Entry, origin: RowOrigin) -> Self {
         let lifetime =
             batch.zone_map.times.map_or(Lifetime::Forever, |it| Lifetime::Until(it.last));
-        Self { lifetime, origin: Some(origin), successor: None }
+        Self { lifetime, origin: Some(origin) }
     }
 
     /// Whether a statement may have a great many like it, whose batches are then small.
@@ -240,7 +231,7 @@ pub(super) fn grouped<'a>(
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     lineages.enumerate().for_each(|(row, it)| groups.entry(it).or_default().push(row));
     let pieces = groups.into_iter().map(|((lifetime, origin), own)| {
-        Ok((Lineage { lifetime, origin: origin.clone(), successor: None }, rows_at(rows, &own)?))
+        Ok((Lineage { lifetime, origin: origin.clone() }, rows_at(rows, &own)?))
     });
     pieces.collect()
 }

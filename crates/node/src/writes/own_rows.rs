@@ -12,11 +12,8 @@ use tallyfold_ingest::{Intake, StagedBatch};
 use tallyfold_ledger::{Ledger, Step};
 use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan};
 use tallyfold_query::{Gateway, OwnRows, QueryRequest};
-use tallyfold_sql::batch_bytes;
 
-use super::{
-    Lineage, PendingRows, Writes, buffer::joined, keyed::current_versions, overtaken_by_expiry,
-};
+use super::{Lineage, PendingRows, Writes, buffer::joined, overtaken_by_expiry};
 use crate::Front;
 
 /// So many are read into memory, and sent whole to the sandbox that plans the statement.
@@ -28,33 +25,19 @@ pub(crate) struct RowsSoFar {
     writes: Writes,
     intake: Intake,
     ledger: Ledger,
-    has_superseded: bool,
 }
 
 impl RowsSoFar {
     /// It may outlive its transaction in a result that is half read, so it shares no lock.
     pub fn new(writes: &Writes, front: &Front) -> Self {
         let writes = Writes { locks: Default::default(), ..writes.clone() };
-        Self {
-            writes,
-            intake: front.intake.clone(),
-            ledger: front.ledger.clone(),
-            has_superseded: false,
-        }
-    }
-
-    /// The same with all versions of each key, of which successors may have several.
-    pub fn with_superseded(self) -> Self {
-        Self { has_superseded: true, ..self }
+        Self { writes, intake: front.intake.clone(), ledger: front.ledger.clone() }
     }
 }
 
 impl OwnRows for RowsSoFar {
     fn of<'a>(&'a self, table: &'a Table) -> BoxFuture<'a, Result<RecordBatch>> {
-        match self.has_superseded {
-            true => self.writes.versions_of(table, &self.intake).boxed(),
-            false => self.writes.rows_of(table, &self.intake).boxed(),
-        }
+        self.writes.rows_of(table, &self.intake).boxed()
     }
 
     fn fit_in_memory(&self, table: TableId) -> bool {
@@ -63,9 +46,9 @@ impl OwnRows for RowsSoFar {
 
     fn stream(&self, table: &Arc<Table>) -> BoxStream<'static, Result<RecordBatch>> {
         let (own, table) = (self.clone(), table.clone());
-        let rows = match table.is_keyed() && !self.has_superseded {
+        let rows = match table.is_keyed() {
             true => stream::once(async move { own.of(&table).await }).boxed(),
-            false => own.writes.pieces(&table, &own.intake, |_| true).map_ok(|it| it.1).boxed(),
+            false => own.writes.pieces(&table, &own.intake).map_ok(|it| it.1).boxed(),
         };
         // A known length would have a query take the stream for one that is in memory.
         stream::unfold(rows, |mut rest| async { Some((rest.next().await?, rest)) }).boxed()
@@ -110,64 +93,27 @@ impl OwnRows for RowsSoFar {
 pub(super) type Piece = (Lineage, RecordBatch);
 
 impl Writes {
-    /// The rows that it has added to a table, less those that others of them supersede.
+    /// The rows that it has added to a table, of which no two have the same key.
     pub(super) async fn rows_of(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
-        let (Some(key), Some(_)) = (&table.spec.primary_key, self.successors(table.id).next())
-        else {
-            return self.versions_of(table, intake).await;
-        };
-        let mut pieces = self.pieces(table, intake, |_| true).fuse();
-        let mut current = joined(&table.spec, [])?;
-        while !pieces.is_done() {
-            let (mut versions, mut bytes) = (vec![current], 0);
-            while bytes < MOST_READ_BYTES / 2
-                && let Some((_, rows)) = pieces.try_next().await?
-            {
-                bytes += batch_bytes(versions.push_mut(rows));
-            }
-            current = current_versions(key, &joined(&table.spec, &versions)?)?;
-            require_readable(table, batch_bytes(&current))?;
-        }
-        Ok(current)
-    }
-
-    async fn versions_of(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
         joined(&table.spec, self.pieces_of(table, intake).await?.iter().map(|(_, rows)| rows))
     }
 
     /// All that it has added to a table, in memory.
     pub(super) async fn pieces_of(&self, table: &Table, intake: &Intake) -> Result<Vec<Piece>> {
         require_readable(table, self.bytes_of(table.id))?;
-        self.pieces(table, intake, |_| true).try_collect().await
+        self.pieces(table, intake).try_collect().await
     }
 
     /// What the rows that it has added to a table would take in memory.
     pub(super) fn bytes_of(&self, table: TableId) -> usize {
-        self.rows.get(&table).map_or(0, |it| it.bytes + it.successor_bytes)
+        self.rows.get(&table).map_or(0, |it| it.bytes)
     }
 
-    /// The same rows without those of successors.
-    pub(super) async fn plain_pieces_of(
-        &self,
-        table: &Table,
-        intake: &Intake,
-    ) -> Result<Vec<Piece>> {
-        require_readable(table, self.rows.get(&table.id).map_or(0, |it| it.bytes))?;
-        self.pieces(table, intake, |it| it.successor().is_none()).try_collect().await
-    }
-
-    /// Some of a table's staged batches and then its buffers, in order, with the columns that it has by now.
-    pub(super) fn pieces(
-        &self,
-        table: &Table,
-        intake: &Intake,
-        is_wanted: fn(&StagedBatch) -> bool,
-    ) -> BoxStream<'static, Result<Piece>> {
-        let Some(PendingRows { mut staged, buffers, .. }) = self.rows.get(&table.id).cloned()
-        else {
+    /// A table's staged batches and then its buffers, in order, with the columns that it has by now.
+    fn pieces(&self, table: &Table, intake: &Intake) -> BoxStream<'static, Result<Piece>> {
+        let Some(PendingRows { staged, buffers, .. }) = self.rows.get(&table.id).cloned() else {
             return stream::empty().boxed();
         };
-        staged.retain(|it| is_wanted(it));
         let (spec, source) = (table.spec.clone(), Arc::new((table.clone(), intake.clone())));
         let staged = stream::iter(staged).then(move |batch| {
             let source = source.clone();
@@ -178,23 +124,9 @@ impl Writes {
         staged.chain(buffers).boxed()
     }
 
-    /// The successors that it has staged for a table's batches. They come before its other batches.
-    pub(super) fn successors(&self, table: TableId) -> impl Iterator<Item = &Arc<StagedBatch>> {
-        let staged = self.rows.get(&table).map_or(&[][..], |it| &it.staged);
-        staged.iter().take_while(|it| it.successor().is_some())
-    }
-
     pub(super) fn forget_rows(&mut self, table: TableId) {
-        self.forget_plain_rows(table);
-        self.rows
-            .entry(table)
-            .and_modify(|it| (it.staged, it.successor_bytes) = Default::default());
-    }
-
-    pub(super) fn forget_plain_rows(&mut self, table: TableId) {
         if let Some(pending) = self.rows.get_mut(&table) {
-            pending.staged.retain(|it| it.successor().is_some());
-            (pending.buffers, pending.bytes) = Default::default();
+            (pending.staged, pending.buffers, pending.bytes) = Default::default();
         }
     }
 }

@@ -6,7 +6,6 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::array::{Array, ArrayRef, RecordBatch};
-use futures::FutureExt;
 use tallyfold_ingest::CheckEvaluator;
 use tallyfold_ledger::{CountedRows, Step, TestedBy, Transaction};
 use tallyfold_model::{Criterion, PartitionId, Result, RowKeys, Snapshot};
@@ -48,7 +47,6 @@ impl Writer<'_> {
         if self.had_own_rows {
             let columns = Vec::from_iter(0..old.num_columns());
             self.remove_own(&old, &columns).await?;
-            self.remove_from_successors(&old, &columns).boxed().await?;
         }
         // A row with a value in a column that the transaction has added is one of its own.
         let width = self.front.gateway.committed_width(table);
@@ -149,20 +147,20 @@ impl Writer<'_> {
         Ok(owners.into_iter().collect())
     }
 
-    /// The same for the rows that the transaction has added, apart from those of successors.
+    /// The same for the rows that the transaction has added.
     pub(super) async fn remove_own(&mut self, rows: &RecordBatch, columns: &[usize]) -> Result<()> {
         if rows.num_rows() == 0 {
             return Ok(());
         }
         let removed = RowSet::new(&columns_at(rows, columns))?;
         let (mut kept, mut has_lost_rows) = (Vec::new(), false);
-        for (lineage, own) in self.writes.plain_pieces_of(self.table, &self.front.intake).await? {
+        for (lineage, own) in self.writes.pieces_of(self.table, &self.front.intake).await? {
             let found = removed.positions(&columns_at(&own, columns))?;
             has_lost_rows |= found.iter().any(Option::is_some);
             kept.push((lineage, rows_where(&own, |row| found[row].is_none())?));
         }
         if has_lost_rows {
-            self.writes.forget_plain_rows(self.table.id);
+            self.writes.forget_rows(self.table.id);
             // They are added anew, and so need the values of the fills that have come since.
             for (_, rows) in &mut kept {
                 let mut columns = self.front.filled(self.table, rows).await?.columns().to_vec();

@@ -12,7 +12,6 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{RowsSoFar, Writes};
 use crate::Front;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
@@ -69,7 +68,7 @@ impl Front {
                 ..QueryRequest::new(probe)
             };
             let binding = &self.gateway.binding(ReadAt::Newest);
-            if self.finds_superseded_flaw(&Writes::default(), table.id, binding, &probe).await?
+            if self.finds_superseded_flaw(table.id, binding, &probe).await?
                 && !finds_flaw(binding, &probe, Overlay::default()).await?
             {
                 return Ok(true);
@@ -81,7 +80,6 @@ impl Front {
     /// Whether a query for a row that breaks a new constraint finds one among the superseded rows.
     pub(super) async fn finds_superseded_flaw(
         &self,
-        writes: &Writes,
         table: TableId,
         binding: &Binding,
         part: &QueryRequest,
@@ -91,24 +89,15 @@ impl Front {
             return Ok(false);
         };
         let overlay =
-            Overlay::default().with_superseded().saved_after(self.replaced_through(table, part)?);
-        let every_version = |_| Arc::new(RowsSoFar::new(writes, self).with_superseded()) as _;
-        let own_rows = part.own_rows.as_ref().map(every_version);
-        finds_flaw(binding, &QueryRequest { own_rows, ..part.part(select) }, overlay).await
+            Overlay::default().with_superseded().saved_after(self.replaced_through(table));
+        finds_flaw(binding, &part.part(select), overlay).await
     }
 
-    /// The snapshot through which a fill has replaced all of a table's committed rows, as a query sees it. Those
-    /// lack the filled columns, and no retraction brings them back.
-    fn replaced_through(&self, id: TableId, query: &QueryRequest) -> Result<Snapshot> {
-        let catalog = self.ledger.catalog();
-        let seen = query.catalog(catalog.clone())?;
-        let Some((seen, committed)) = seen.tables.get(&id).zip(catalog.tables.get(&id)) else {
-            return Ok(Snapshot::EMPTY);
-        };
-        if committed.spec.declared.last_filled < seen.spec.declared.last_filled {
-            return Ok(Snapshot(u64::MAX));
-        }
-        Ok(committed.last_rewrite().map_or(Snapshot::EMPTY, Snapshot::previous))
+    /// The snapshot through which a fill of version 11 has replaced all of a table's rows. Those lack the filled
+    /// columns, and no retraction brings them back.
+    fn replaced_through(&self, id: TableId) -> Snapshot {
+        let last_rewrite = self.ledger.catalog().tables.get(&id).and_then(|it| it.last_rewrite());
+        last_rewrite.map_or(Snapshot::EMPTY, Snapshot::previous)
     }
 }
 

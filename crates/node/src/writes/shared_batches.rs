@@ -2,14 +2,13 @@
 //!
 //! They are sorted only by the step of the retention in which their old batches end. The origins go to a hidden
 //! column, which a table gains when it first needs one, and by which a retraction deletes its batch's rows.
-//! Version 11 knows no such column, so until an upgrade from it is finalized, the rows become untraced.
 
 use std::{sync::Arc, time::Duration};
 
 use arrow::array::{AsArray, RecordBatch, StringArray};
 use tallyfold_ledger::{AlterTable, Step, TestOrigins};
 use tallyfold_model::{
-    Code, ColumnType, Error, Reason, Result, RetentionWatermark, RowOrigin, TableId, Version,
+    Code, ColumnType, Error, Reason, Result, RetentionWatermark, RowOrigin, TableId,
 };
 use tallyfold_query::predicate_of_origins;
 use tallyfold_sql::unnamed_rows;
@@ -26,8 +25,7 @@ impl Writer<'_> {
         lifetimes: &[Lifetime],
     ) -> Result<Vec<Piece>> {
         let (table, ledger) = (self.table, &self.front.ledger);
-        let is_traced = self.front.net.versions().has(Version::V12);
-        let rows = if is_traced { self.with_origins(rows, origins).await? } else { rows.clone() };
+        let rows = self.with_origins(rows, origins).await?;
 
         let shards = ledger.shards(table.id, self.snapshot())?;
         let newest = shards.iter().filter_map(|it| Some(it.zone_map.times?.last)).max();
@@ -42,7 +40,7 @@ impl Writer<'_> {
         let [shared, untraced] = [RowOrigin::Shared, RowOrigin::Untraced].map(Some);
         let origins = origins.iter().map(|origin| match origin {
             None => &None,
-            Some(origin) if !is_traced || origin.may_hide_others() => &untraced,
+            Some(origin) if origin.may_hide_others() => &untraced,
             Some(_) => &shared,
         });
         grouped(&rows, lifetimes.iter().map(by_step).zip(origins))

@@ -27,8 +27,6 @@ use tallyfold_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many nodes vote and are gateways. All are workers.
-/// These nodes can stay at version 11, so that tests can store what it stored.
-const SINCE_V11: VersionRange = VersionRange { oldest: Version::V11, ..VersionRange::SUPPORTED };
 const GATEWAYS: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -61,7 +59,7 @@ impl Setup {
     ) -> (Node, Net) {
         let (member, host) = (self.member(id), Host::new(machine.clone()));
         let net = wires.attach(&member, host.clone());
-        net.set_supported(VersionRange { newest, ..SINCE_V11 });
+        net.set_supported(VersionRange { newest, ..VersionRange::SUPPORTED });
         let seeds = (0..GATEWAYS.min(self.nodes)).map(|id| self.member(id).peer).collect();
         let mut config = Config::new(member, seeds, Storage::Plain);
         // So that whatever is read from a disk is read for a query or a rollup.
@@ -205,18 +203,37 @@ impl Cluster {
 
     /// The same for one that was founded at some version, and has been upgraded but not finalized.
     pub async fn start_at(setup: &'static Setup, version: Version) -> Self {
-        let members: Vec<_> = (0..setup.nodes).map(|id| setup.member(id)).collect();
-        let machines: Vec<_> = (0..setup.nodes).map(|id| MemoryMachine::new(id.into())).collect();
+        let machines = (0..setup.nodes).map(|id| MemoryMachine::new(id.into())).collect();
+        Self::start_on(setup, machines, Some(version)).await
+    }
+
+    /// The same for one whose nodes were all stopped, and start on their disks some time after midnight.
+    pub async fn reopen(setup: &'static Setup, disks: Vec<DiskImage>, later: Duration) -> Self {
+        let machine = |(id, disk)| MemoryMachine::new(id).restart_from(disk);
+        let machines = (0..).zip(disks).map(machine).collect();
+        sleep(later).await;
+        Self::start_on(setup, machines, None).await
+    }
+
+    async fn start_on(
+        setup: &'static Setup,
+        machines: Vec<MemoryMachine>,
+        founded_at: Option<Version>,
+    ) -> Self {
+        let version = founded_at.unwrap_or(VersionRange::SUPPORTED.newest);
         let (wires, mut booted) = (MemoryNetwork::new(0), Vec::new());
         for (id, machine) in (0..).zip(&machines) {
             booted.push(setup.boot(id, machine, &wires, version).await);
         }
         let (nodes, nets): (Vec<_>, Vec<_>) = booted.into_iter().unzip();
-        nodes[0].ledger().unwrap().init(members).await.unwrap();
+        if founded_at.is_some() {
+            let members = (0..setup.nodes).map(|id| setup.member(id)).collect();
+            nodes[0].ledger().unwrap().init(members).await.unwrap();
+        }
         for node in &nodes {
             timeout(PATIENCE, node.ready()).await.expect("a node never joins").unwrap();
         }
-        nets.iter().for_each(|net| net.set_supported(SINCE_V11));
+        nets.iter().for_each(|net| net.set_supported(VersionRange::SUPPORTED));
         let fronts = nodes.iter().filter_map(|node| node.front().ok()).cloned().collect();
         let ledger = nodes[0].ledger().unwrap().clone();
         let stores = nodes.iter().map(|node| node.store().unwrap().clone()).collect();

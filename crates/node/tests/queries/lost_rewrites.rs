@@ -14,13 +14,14 @@ use tallyfold_backup::TableManifest;
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::Permit;
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot, Version};
+use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot};
 use tokio::time::sleep;
 
 use crate::{
     Story,
     cluster::{Cluster, Setup},
     losses::is_first_segment,
+    rewritten::Rewritten,
 };
 
 pub const STORIES: &[(&str, Story)] = &[
@@ -100,16 +101,7 @@ pub async fn restore_row(
 
 impl Scene {
     async fn with(setup: &'static Setup, create: &str) -> Result<Self> {
-        Self::of(Cluster::start(setup).await, create).await
-    }
-
-    /// The same before an upgrade from version 11 is finalized.
-    async fn to_rewrite(setup: &'static Setup, create: &str) -> Result<Self> {
-        Self::of(Cluster::start_at(setup, Version::V11).await, create).await
-    }
-
-    async fn of(cluster: Cluster, create: &str) -> Result<Self> {
-        let scene = Self(cluster);
+        let scene = Self(Cluster::start(setup).await);
         scene.rows(create).await?;
         for seq in 0..4 {
             scene.save("p", seq).await?;
@@ -118,22 +110,20 @@ impl Scene {
         Ok(scene)
     }
 
+    /// The same after version 11 has rewritten a table that is [`PLAIN`] or [`KEYED`], with a snapshot and the disk
+    /// from before. One that is "retyped" has had [`RETYPE`], one that is "widened" has gained an `INT DEFAULT 1`,
+    /// and one that is "filled twice" has had both.
+    async fn rewritten(setup: &'static Setup, how: &str) -> Result<(Self, Snapshot, DiskImage)> {
+        let opened = Rewritten::open(setup, &format!("{} {how}", setup.name)).await?;
+        Ok((Self(opened.cluster), opened.snapshots[0], opened.old_disk))
+    }
+
     async fn save(&self, producer: &str, seq: u64) -> Result<bool, Error> {
         Ok(self.0.save("t", producer, seq, &format!("meter,kwh\n{seq},10")).await?.duplicate)
     }
 
     async fn rows(&self, sql: &str) -> Result<Value> {
         Ok(json!(self.0.ask(sql, None).await?.rows))
-    }
-
-    /// Runs some `ALTER TABLE`s that write every batch anew, and then finalizes.
-    async fn rewrite(&self, statements: &[&str]) -> Result<()> {
-        for sql in statements {
-            self.rows(sql).await?;
-        }
-        self.0.ledger.finalize().await?;
-        ensure!(self.0.ledger.catalog().table("t")?.last_rewrite().is_some());
-        Ok(())
     }
 
     /// The batches and rows of each loss that an answer names.
@@ -193,25 +183,22 @@ impl Scene {
 }
 
 async fn counted(setup: &'static Setup) -> Result<()> {
-    for create in [PLAIN, KEYED] {
-        let mut scene = Scene::to_rewrite(setup, create).await?;
-        scene.rewrite(&[RETYPE]).await?;
+    for how in ["plain retyped", "keyed retyped"] {
+        let (mut scene, ..) = Scene::rewritten(setup, how).await?;
         scene.0.intake(0).retract("t", &batch(3)).await?;
         settle().await;
         scene.put_back(DiskImage::default()).await;
         scene.give_up(3, 0).await?;
         scene.rows("ALTER TABLE t ADD tariff INT DEFAULT 1").await?;
         let given_up = scene.given_up().await?;
-        ensure!(given_up == json!([[3, 3]]), "{create}: {given_up}");
+        ensure!(given_up == json!([[3, 3]]), "{how}: {given_up}");
     }
     Ok(())
 }
 
 async fn succeeded() -> Result<()> {
-    for create in [PLAIN, KEYED] {
-        let mut scene = Scene::to_rewrite(OPEN, create).await?;
-        let before = scene.0.ledger.applied();
-        scene.rewrite(&[RETYPE]).await?;
+    for how in ["plain retyped", "keyed retyped"] {
+        let (mut scene, before, _) = Scene::rewritten(OPEN, how).await?;
         scene.lose_first_segment().await;
         ensure!(scene.rows("SELECT sum(kwh)::INT FROM t").await? == json!([[80]]));
         ensure!(scene.given_up().await? == json!([]));
@@ -228,8 +215,7 @@ async fn succeeded() -> Result<()> {
 }
 
 async fn replayed() -> Result<()> {
-    let mut scene = Scene::to_rewrite(OPEN, PLAIN).await?;
-    scene.rewrite(&["ALTER TABLE t ADD quality INT DEFAULT 1"]).await?;
+    let (mut scene, ..) = Scene::rewritten(OPEN, "plain widened").await?;
     scene.lose_first_segment().await;
     ensure!(scene.save("p", 0).await?);
     ensure!(scene.rows("SELECT count(*), sum(meter) FROM t").await? == json!([[4, 6]]));
@@ -237,12 +223,8 @@ async fn replayed() -> Result<()> {
 }
 
 async fn shortened() -> Result<()> {
-    let mut scene = Scene(Cluster::start_at(OPEN, Version::V11).await);
-    scene.rows("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts')").await?;
-    for (seq, minute) in [(0, 2), (1, 30)] {
-        scene.0.save("t", "p", seq, &format!("ts\n2027-01-01 00:{minute:02}:00")).await?;
-    }
-    scene.rewrite(&["ALTER TABLE t ADD tariff INT DEFAULT 1"]).await?;
+    // Its time column is its only one, and its two batches have a row of 00:02 and one of 00:30.
+    let (mut scene, ..) = Scene::rewritten(OPEN, "timed widened").await?;
     scene.put_back(DiskImage::default()).await;
     scene.give_up(2, 0).await?;
     scene.rows("ALTER TABLE t ADD quality INT DEFAULT 1").await?;
@@ -254,9 +236,7 @@ async fn shortened() -> Result<()> {
 }
 
 async fn revived(setup: &'static Setup) -> Result<()> {
-    let mut scene = Scene::to_rewrite(setup, KEYED).await?;
-    let old = scene.0.machines[0].image();
-    scene.rewrite(&[RETYPE]).await?;
+    let (mut scene, _, old) = Scene::rewritten(setup, "keyed retyped").await?;
     settle().await;
     scene.put_back(old).await;
     let (_, lost) = scene.0.controller().lost("t").await?;
@@ -282,8 +262,7 @@ async fn revived(setup: &'static Setup) -> Result<()> {
 }
 
 async fn outlined() -> Result<()> {
-    let mut scene = Scene::to_rewrite(OUTLINED, PLAIN).await?;
-    scene.rewrite(&[RETYPE]).await?;
+    let (mut scene, ..) = Scene::rewritten(OUTLINED, "plain retyped").await?;
     for seq in 4..60 {
         scene.save("p", seq).await?;
     }
@@ -309,9 +288,7 @@ async fn named() -> Result<()> {
 }
 
 async fn twice(setup: &'static Setup) -> Result<()> {
-    let mut scene = Scene::to_rewrite(setup, KEYED).await?;
-    let old = scene.0.machines[0].image();
-    scene.rewrite(&[RETYPE, "ALTER TABLE t ADD quality INT DEFAULT 1"]).await?;
+    let (mut scene, _, old) = Scene::rewritten(setup, "keyed filled twice").await?;
     settle().await;
     scene.put_back(old).await;
     let refusal = scene.give_up(4, 0).await.err().context("they count again")?;
@@ -330,12 +307,9 @@ async fn twice(setup: &'static Setup) -> Result<()> {
 }
 
 async fn behind_a_loss() -> Result<()> {
-    let mut scene = Scene::to_rewrite(OPEN, KEYED).await?;
-    scene.save("p", 4).await?;
-    settle().await;
-    let mut old = scene.0.machines[0].image();
+    let (mut scene, _, mut old) =
+        Scene::rewritten(OPEN, "keyed retyped after five batches").await?;
     old.files.retain(|path, _| !is_first_segment(path));
-    scene.rewrite(&[RETYPE]).await?;
     settle().await;
     scene.put_back(old).await;
     let refusal = scene.give_up(5, 0).await.err().context("it counts again")?;
@@ -351,9 +325,7 @@ async fn behind_a_loss() -> Result<()> {
 }
 
 async fn later() -> Result<()> {
-    let mut scene = Scene::to_rewrite(OPEN, KEYED).await?;
-    let before = scene.0.ledger.applied();
-    scene.rewrite(&[RETYPE]).await?;
+    let (mut scene, before, _) = Scene::rewritten(OPEN, "keyed retyped").await?;
     settle().await;
     let old = scene.0.machines[0].image();
     scene.save("p", 4).await?;

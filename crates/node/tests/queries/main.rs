@@ -9,8 +9,8 @@
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
 //! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
 //! - `lookups::*` counts the partitions that one meter's history asks.
-//! - `rewrites::*` fetches, lists and retracts batches whose columns an `ALTER TABLE` has filled, also by
-//!   rewriting them as `version_11` did. `fills::*` compares such columns with written ones.
+//! - `rewrites::*` fetches, lists and retracts batches whose columns an `ALTER TABLE` has filled, also on
+//!   disks where version 11 has `rewritten` them. `fills::*` compares such columns with written ones.
 //! - `shared_batches::*` retracts batches whose updated rows lie beside those of others.
 //! - `redoing::*` changes keys under a large `UPDATE`, `MERGE` or upsert.
 //! - `starving::*` has writes end beside expiry, erasure, locks and what other sessions hold.
@@ -78,6 +78,7 @@ mod removals;
 mod repeats;
 mod results;
 mod rewrites;
+mod rewritten;
 mod rounds;
 mod script;
 mod secrets;

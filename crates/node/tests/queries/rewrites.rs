@@ -1,20 +1,22 @@
 //! A batch keeps its identity, its rows and their order through an `ALTER TABLE` that fills a column.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::util::display::array_value_to_string;
 use futures::{FutureExt, TryStreamExt};
 use serde_json::{Value, json};
 use tallyfold_ingest::{Format, Permit};
 use tallyfold_ledger::{AlterTable, Clause, Step};
-use tallyfold_model::{BatchId, Code, Snapshot, Version};
+use tallyfold_model::{BatchId, Code, Snapshot};
 use tokio::time::{Duration, sleep};
 
 use crate::{
     Story,
     cluster::{Cluster, Setup},
+    lost_rewrites::restore_row,
     removals::{Open, SMALL, retract},
+    rewritten::Rewritten,
 };
 
 pub const STORIES: &[(&str, Story)] = &[
@@ -26,10 +28,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_later_check_of_the_migration_sees_superseded_rows", || later_check().boxed_local()),
     ("a_subquery_of_a_large_update_reads_all_batches", || subquery().boxed_local()),
     ("a_successor_lies_beside_its_batch", || beside().boxed_local()),
-    ("a_rewrite_gives_the_values_of_a_fill", || same_values().boxed_local()),
-    ("a_migration_that_meets_finalize_begins_again", || finalized_meanwhile().boxed_local()),
+    ("a_fill_gives_the_values_of_an_update", || same_values().boxed_local()),
     ("a_rewrite_of_very_many_batches_mixes_them", || mixed().boxed_local()),
-    ("a_rewrite_hides_no_later_batch_from_its_transaction", || later_batch().boxed_local()),
     ("a_fill_keeps_no_late_version_of_a_deleted_key", || late_version().boxed_local()),
     ("a_later_check_streams_many_superseded_rows", || many_versions().boxed_local()),
     ("only_a_null_from_after_a_fill_bars_retractions", || later_null().boxed_local()),
@@ -40,14 +40,8 @@ const VERSIONED: &str = ", PRIMARY KEY (k)) WITH (version_column = 'v'";
 const RETYPE: &str = "ALTER TABLE t ALTER n TYPE BIGINT USING n * 10";
 const ADD: &str = "ALTER TABLE t ADD q TEXT NOT NULL DEFAULT 'a'";
 
-/// Under the first a fill writes every batch anew, and under the second it is computed on reading.
-const VERSIONS: [Version; 2] = [Version::V11, Version::V12];
-
-async fn with_batches(key: &str, version: Version) -> Result<Cluster> {
-    add_batches(Cluster::start_at(&SMALL, version).await, key).await
-}
-
-async fn add_batches(cluster: Cluster, key: &str) -> Result<Cluster> {
+async fn with_batches(key: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(&SMALL).await;
     cluster.ask(&format!("CREATE TABLE t (k INT, v INT, n INT{key})"), None).await?;
     for (seq, rows) in (0..).zip(["3,5,3\n1,1,1\n2,1,2", "3,1,6\n1,1,4", "1,1,7"]) {
         cluster.save("t", "p", seq, &format!("k,v,n\n{rows}")).await?;
@@ -55,28 +49,31 @@ async fn add_batches(cluster: Cluster, key: &str) -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// Alters the table once a version is active.
-async fn fill(cluster: &Cluster, sql: &str, version: Version) -> Result<Snapshot> {
-    if cluster.ledger.version().active < Some(version) {
-        cluster.ledger.finalize().await?;
-    }
-    Ok(Open::with(cluster, &[sql]).await?.commit().await?)
+/// The same after version 11 has run some statements on them.
+async fn rewritten(key: &str, how: &str) -> Result<Rewritten> {
+    let kind = match key {
+        KEY => "keyed",
+        VERSIONED => "versioned",
+        _ => "plain",
+    };
+    Rewritten::open(&SMALL, &format!("{kind} {how}")).await
 }
 
-/// The versions under which two statements run, and under which the table is then used.
-const WAYS: [[Version; 3]; 4] = {
-    let [old, new] = VERSIONS;
-    [[new, new, new], [old, new, new], [old, old, new], [old, old, old]]
-};
-
-/// Runs [`RETYPE`] and [`ADD`] in one of those ways, and gives the snapshot between them.
-async fn fill_twice(cluster: &Cluster, [first, second, last]: [Version; 3]) -> Result<Snapshot> {
-    let between = fill(cluster, RETYPE, first).await?;
-    fill(cluster, ADD, second).await?;
-    if second < last {
-        cluster.ledger.finalize().await?;
+/// The same after [`RETYPE`] and [`ADD`], of which version 11 has run so many. It also gives a snapshot from before
+/// them, and the one between them.
+async fn filled_twice(key: &str, rewrites: usize) -> Result<(Cluster, [Snapshot; 2])> {
+    let (cluster, mut snapshots) = if rewrites == 0 {
+        let cluster = with_batches(key).await?;
+        let before = cluster.ledger.newest().await?;
+        (cluster, vec![before])
+    } else {
+        let opened = rewritten(key, ["retyped", "filled twice"][rewrites - 1]).await?;
+        (opened.cluster, opened.snapshots)
+    };
+    for sql in &[RETYPE, ADD][rewrites..] {
+        snapshots.push(Open::with(&cluster, &[sql]).await?.commit().await?);
     }
-    Ok(between)
+    Ok((cluster, [snapshots[0], snapshots[1]]))
 }
 
 async fn fetched(cluster: &Cluster, seq: u64, at: Option<Snapshot>) -> Result<String> {
@@ -93,26 +90,28 @@ async fn expect(cluster: &Cluster, wanted: Value) -> Result<()> {
 }
 
 async fn as_before() -> Result<()> {
-    for (key, way) in ["", KEY].into_iter().flat_map(|key| WAYS.map(|it| (key, it))) {
-        let cluster = with_batches(key, way[0]).await?;
-        let list = async |after| {
-            let (at, pages) = cluster.nth_front(1).list("t", after, None).await?;
+    for (key, rewrites) in ["", KEY].into_iter().flat_map(|key| [0, 1, 2].map(|it| (key, it))) {
+        let (cluster, [before, between]) = filled_twice(key, rewrites).await?;
+        let list = async |after, at| {
+            let (_, pages) = cluster.nth_front(1).list("t", after, at).await?;
             let mut lines = pages.try_concat().await?;
             // Only a keyed table promises an order.
             lines.sort_by_key(|it| key.is_empty().then_some(it.seq));
-            anyhow::Ok((at, lines))
+            anyhow::Ok(lines)
         };
-        let (before, listed) = list(Snapshot::EMPTY).await?;
-        let between = fill_twice(&cluster, way).await?;
+        let listed = list(Snapshot::EMPTY, Some(before)).await?;
+        let names = listed.iter().map(|it| (&*it.producer, it.seq, it.rows));
+        ensure!(names.eq([("p", 0, 3), ("p", 1, 2), ("p", 2, 1)]), "{listed:?}");
+        ensure!(listed.iter().all(|it| it.snapshot <= before), "{listed:?}");
         ensure!(fetched(&cluster, 0, Some(before)).await? == "3 1 2");
         ensure!(fetched(&cluster, 0, Some(between)).await? == "30 10 20");
         // The second time, any rewritten rows have been erased and the batches sealed.
         for seconds in [0, 400] {
             sleep(Duration::from_secs(seconds)).await;
             ensure!(fetched(&cluster, 0, None).await? == "30a 10a 20a");
-            let (_, now) = list(Snapshot::EMPTY).await?;
+            let now = list(Snapshot::EMPTY, None).await?;
             ensure!(now == listed, "{now:?} is not {listed:?}");
-            ensure!(list(before).await?.1.is_empty());
+            ensure!(list(before, None).await?.is_empty());
         }
         cluster.ask("DELETE FROM t WHERE k = 1", None).await?;
         ensure!(fetched(&cluster, 0, None).await? == "30a 20a");
@@ -122,7 +121,7 @@ async fn as_before() -> Result<()> {
 
 async fn reserved() -> Result<()> {
     const FILE: &str = "load~a.csv~1f~0";
-    let cluster = with_batches("", Version::V12).await?;
+    let cluster = with_batches("").await?;
     cluster.save("t", FILE, 0, "k\n9").await?;
     let save = async |producer: &str, replaced: Option<&str>| {
         let batch = |producer: &str| BatchId { producer: producer.into(), seq: 0 };
@@ -154,9 +153,8 @@ async fn reserved() -> Result<()> {
 
 async fn revived() -> Result<()> {
     let tables = [(KEY, json!(["20a", "40a", "60a"])), (VERSIONED, json!(["20a", "30a", "40a"]))];
-    for ((key, left), way) in tables.iter().flat_map(|it| WAYS.map(|way| (it, way))) {
-        let cluster = with_batches(key, way[0]).await?;
-        fill_twice(&cluster, way).await?;
+    for ((key, left), rewrites) in tables.iter().flat_map(|it| [0, 1, 2].map(|count| (it, count))) {
+        let (cluster, _) = filled_twice(key, rewrites).await?;
         cluster.ask("ALTER TABLE t ALTER n SET NOT NULL", None).await?;
         cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
         for (seq, left) in [(2, left.clone()), (1, json!(["10a", "20a", "30a"])), (0, json!([]))] {
@@ -168,9 +166,9 @@ async fn revived() -> Result<()> {
 }
 
 async fn migration() -> Result<()> {
-    let tables = [("", 5), (KEY, 3), (VERSIONED, 3)];
-    for ((key, rows), version) in tables.into_iter().flat_map(|it| VERSIONS.map(|at| (it, at))) {
-        let cluster = with_batches(key, version).await?;
+    let mut migrated = Vec::new();
+    for (key, rows) in [("", 5), (KEY, 3), (VERSIONED, 3)] {
+        let cluster = with_batches(key).await?;
         let first = ["DELETE FROM t WHERE k = 3", "INSERT INTO t VALUES (8, 1, 8)", RETYPE, ADD];
         let mut open = Open::with(&cluster, &first).await?;
         open.run("CREATE TABLE copy (k INT)").await?;
@@ -178,6 +176,10 @@ async fn migration() -> Result<()> {
         ensure!(open.run("UPDATE t SET q = 'b' WHERE k = 8").await? == Some(1));
         ensure!(open.run("DELETE FROM t WHERE k = 2").await? == Some(1));
         open.commit().await?;
+        // Version 11 has run the same transaction.
+        migrated.extend([(key, cluster), (key, rewritten(key, "migrated").await?.cluster)]);
+    }
+    for (key, cluster) in migrated {
         ensure!(fetched(&cluster, 0, None).await? == "10a");
         ensure!(retract(&cluster, 1).await.is_none());
         let left =
@@ -190,31 +192,32 @@ async fn migration() -> Result<()> {
 }
 
 async fn unfit() -> Result<()> {
-    for version in VERSIONS {
-        let cluster = with_batches(KEY, version).await?;
-        for alter in ["ALTER TABLE t ALTER n TYPE BIGINT USING 30 / (n - 1)", ADD] {
-            cluster.ask(alter, None).await?;
-            ensure!(retract(&cluster, 2).await == Some(Code::Conflict));
-        }
-        ensure!(version == Version::V11 || fetched(&cluster, 0, None).await? == "15a a 30a");
+    let cluster = with_batches(KEY).await?;
+    for alter in ["ALTER TABLE t ALTER n TYPE BIGINT USING 30 / (n - 1)", ADD] {
+        cluster.ask(alter, None).await?;
+        ensure!(retract(&cluster, 2).await == Some(Code::Conflict));
+    }
+    ensure!(fetched(&cluster, 0, None).await? == "15a a 30a");
+    // Version 11 has run the same two statements.
+    for cluster in [cluster, rewritten(KEY, "unfit").await?.cluster] {
+        ensure!(retract(&cluster, 2).await == Some(Code::Conflict));
         expect(&cluster, json!(["5a", "6a", "30a"])).await?;
     }
     Ok(())
 }
 
 async fn later_check() -> Result<()> {
-    for version in VERSIONS {
-        let cluster = with_batches(KEY, version).await?;
-        Open::with(&cluster, &[RETYPE, "ALTER TABLE t ADD CHECK (n > 10)"]).await?.commit().await?;
+    let cluster = with_batches(KEY).await?;
+    Open::with(&cluster, &[RETYPE, "ALTER TABLE t ADD CHECK (n > 10)"]).await?.commit().await?;
+    // Version 11 has run the same transaction.
+    for cluster in [cluster, rewritten(KEY, "checked").await?.cluster] {
         ensure!(retract(&cluster, 2).await == Some(Code::Conflict));
     }
     Ok(())
 }
 
 async fn later_null() -> Result<()> {
-    let cluster = with_batches(KEY, Version::V11).await?;
-    cluster.ask(RETYPE, None).await?;
-    cluster.ledger.finalize().await?;
+    let cluster = rewritten(KEY, "retyped").await?.cluster;
     cluster.save("t", "p", 3, "k,v,n\n1,1,1").await?;
     cluster.ask("ALTER TABLE t ADD CONSTRAINT given CHECK (n IS NOT NULL)", None).await?;
     cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
@@ -244,113 +247,74 @@ async fn subquery() -> Result<()> {
     Ok(())
 }
 
+/// A restore still saves successors.
 async fn beside() -> Result<()> {
-    let cluster = Cluster::start_at(&Setup { nodes: 6, ..SMALL }, Version::V11).await;
-    cluster.ask("CREATE TABLE t (n INT)", None).await?;
+    let cluster = Cluster::start(&Setup { nodes: 6, ..SMALL }).await;
+    cluster.ask("CREATE TABLE t (k INT, n INT)", None).await?;
+    let mut places = BTreeSet::new();
     for nth in 0..8 {
-        cluster.save("t", &format!("c{nth}"), 0, "n\n1").await?;
+        let batch = BatchId { producer: format!("c{nth}"), seq: 0 };
+        cluster.save("t", &batch.producer, 0, "k,n\n1,1").await?;
+        restore_row(&cluster, "t", batch.successor(1), [1, 10]).await?;
+        cluster.ledger.newest().await?;
+        let table = cluster.ledger.catalog().table("t")?.id;
+        let place_of = async |batch: BatchId| {
+            anyhow::Ok(cluster.ledger.find(table, &batch).await?.context("it is not saved")?.0)
+        };
+        let place = place_of(batch.successor(1)).await?;
+        ensure!(place == place_of(batch).await?);
+        places.insert(place);
     }
-    let places = async || {
-        let lines =
-            cluster.nth_front(0).list("t", Snapshot::EMPTY, None).await?.1.try_concat().await?;
-        anyhow::Ok(BTreeMap::from_iter(lines.into_iter().map(|it| (it.producer, it.partition))))
-    };
-    let before = places().await?;
-    cluster.ask(RETYPE, None).await?;
-    ensure!(before.values().min() < before.values().max() && places().await? == before);
+    ensure!(places.len() > 1);
     Ok(())
 }
 
 async fn same_values() -> Result<()> {
-    let mut answers = Vec::new();
-    for version in VERSIONS {
-        let cluster = Cluster::start_at(&SMALL, version).await;
-        for sql in [
-            "CREATE SCHEMA s",
-            r##"CREATE TABLE s.t ("#1" INT, kwh DECIMAL(6,3), at TIME, code TEXT)"##,
-            "INSERT INTO s.t VALUES (1, 2.345, '08:30', '09:15'), (NULL, NULL, NULL, NULL)",
-            r##"ALTER TABLE s.t ALTER kwh TYPE DECIMAL(6,2), ALTER "#1" TYPE BIGINT USING "#1" + kwh * 1000"##,
-            "ALTER TABLE s.t ALTER at TYPE TEXT, ALTER code TYPE TIME USING code::time, ADD since TIME DEFAULT '7:00'",
-            "ALTER TABLE s.t ADD day DATE NOT NULL DEFAULT current_date, ALTER code TYPE TIME USING greatest(code, '10:15')",
-        ] {
-            cluster.ask(sql, None).await?;
-        }
-        let refusal = cluster.ask("ALTER TABLE s.t ALTER kwh TYPE DECIMAL(2,2)", None).await.err();
-        let rows = cluster.ask("SELECT * FROM s.t ORDER BY 1", None).await?.rows;
-        answers.push((rows, refusal.map(|it| it.code)));
+    let cluster = Cluster::start(&SMALL).await;
+    for sql in [
+        "CREATE SCHEMA s",
+        r##"CREATE TABLE s.t ("#1" INT, kwh DECIMAL(6,3), at TIME, code TEXT)"##,
+        "INSERT INTO s.t VALUES (1, 2.345, '08:30', '09:15'), (NULL, NULL, NULL, NULL)",
+        r##"ALTER TABLE s.t ALTER kwh TYPE DECIMAL(6,2), ALTER "#1" TYPE BIGINT USING "#1" + kwh * 1000"##,
+        "ALTER TABLE s.t ALTER at TYPE TEXT, ALTER code TYPE TIME USING code::time, ADD since TIME DEFAULT '7:00'",
+        "ALTER TABLE s.t ADD day DATE NOT NULL DEFAULT current_date, ALTER code TYPE TIME USING greatest(code, '10:15')",
+    ] {
+        cluster.ask(sql, None).await?;
     }
-    ensure!(answers[0] == answers[1] && answers[0].1.is_some(), "{answers:?}");
+    let refusal = cluster.ask("ALTER TABLE s.t ALTER kwh TYPE DECIMAL(2,2)", None).await.err();
+    let rows = cluster.ask("SELECT * FROM s.t ORDER BY 1", None).await?.rows;
+    ensure!(refusal.as_ref().is_some_and(|it| it.code == Code::Overflow), "{refusal:?}");
     let first = json!([2346, "2.35", "08:30:00", "10:15:00", "07:00:00", "2027-01-01"]);
-    ensure!(json!(answers[0].0[0]) == first, "{answers:?}");
-    Ok(())
-}
-
-async fn finalized_meanwhile() -> Result<()> {
-    for key in ["", KEY] {
-        let cluster = with_batches(key, Version::V11).await?;
-        let [mut twice, once] =
-            [Open::with(&cluster, &[RETYPE]).await?, Open::with(&cluster, &[RETYPE]).await?];
-        cluster.ledger.finalize().await?;
-        ensure!(twice.run(ADD).await.is_err_and(|it| it.code == Code::SerializationFailure));
-        once.commit().await?;
-        cluster.ask(ADD, None).await?;
-        ensure!(fetched(&cluster, 0, None).await? == "30a 10a 20a");
-    }
+    let second = json!([null, null, null, "10:15:00", "07:00:00", "2027-01-01"]);
+    ensure!(json!(rows) == json!([first, second]), "{rows:?}");
     Ok(())
 }
 
 async fn mixed() -> Result<()> {
-    const MIXING: Setup = Setup {
-        tune: |it| {
-            (SMALL.tune)(it);
-            it.ingest.most_origins_apart = 2;
-        },
-        ..SMALL
-    };
-    let cluster = add_batches(Cluster::start_at(&MIXING, Version::V11).await, "").await?;
-    fill_twice(&cluster, [Version::V11, Version::V11, Version::V12]).await?;
+    // It has had both statements, on nodes that kept only two origins apart.
+    let cluster = rewritten("", "mixed").await?.cluster;
     ensure!(retract(&cluster, 1).await == Some(Code::Conflict));
     expect(&cluster, json!(["10a", "20a", "30a", "40a", "60a", "70a"])).await
 }
 
 async fn late_version() -> Result<()> {
-    for version in VERSIONS {
-        let cluster = with_batches(VERSIONED, version).await?;
-        let mut open = Open::with(&cluster, &["DELETE FROM t WHERE k = 3"]).await?;
-        cluster.save("t", "p", 3, "k,v,n\n3,2,9").await?;
-        if version == Version::V11 {
-            ensure!(open.run(ADD).await.is_err_and(|it| it.code == Code::SerializationFailure));
-        } else {
-            open.run(ADD).await?;
-            open.commit().await?;
-            expect(&cluster, json!(["2a", "7a"])).await?;
-        }
-    }
-    Ok(())
+    let cluster = with_batches(VERSIONED).await?;
+    let mut open = Open::with(&cluster, &["DELETE FROM t WHERE k = 3"]).await?;
+    cluster.save("t", "p", 3, "k,v,n\n3,2,9").await?;
+    open.run(ADD).await?;
+    open.commit().await?;
+    expect(&cluster, json!(["2a", "7a"])).await
 }
 
 async fn many_versions() -> Result<()> {
-    for version in VERSIONS {
-        let cluster = Cluster::start_at(&SMALL, version).await;
-        cluster.ask("CREATE TABLE t (k INT PRIMARY KEY, report TEXT)", None).await?;
-        for seq in 0..20 {
-            let rows = String::from_iter((0..100).map(|k| format!("{k},{seq:010000}\n")));
-            cluster.save("t", "p", seq, &format!("k,report\n{rows}")).await?;
-        }
-        let migration = ["ALTER TABLE t ADD n INT DEFAULT 1", "ALTER TABLE t ADD CHECK (n > 0)"];
-        Open::with(&cluster, &migration).await?.commit().await?;
-        ensure!(retract(&cluster, 19).await.is_none());
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (k INT PRIMARY KEY, report TEXT)", None).await?;
+    for seq in 0..20 {
+        let rows = String::from_iter((0..100).map(|k| format!("{k},{seq:010000}\n")));
+        cluster.save("t", "p", seq, &format!("k,report\n{rows}")).await?;
     }
-    Ok(())
-}
-
-async fn later_batch() -> Result<()> {
-    let cluster = with_batches(KEY, Version::V11).await?;
-    let mut open = Open::with(&cluster, &[ADD]).await?;
-    open.run("SELECT * FROM t").await?;
-    cluster.save("t", "p", 3, "k,n\n1,11").await?;
-    ensure!(
-        open.run("SELECT * FROM t").await.is_err_and(|it| it.code == Code::SerializationFailure)
-    );
+    let migration = ["ALTER TABLE t ADD n INT DEFAULT 1", "ALTER TABLE t ADD CHECK (n > 0)"];
+    Open::with(&cluster, &migration).await?.commit().await?;
+    ensure!(retract(&cluster, 19).await.is_none());
     Ok(())
 }

@@ -253,7 +253,7 @@ impl Gathering {
         }
 
         let pieces = scope.pieces(&self.held);
-        let lacking = match self.is_spoiled_by_new_strays(gateway, scope, &pieces) {
+        let lacking = match self.is_spoiled_by_new_strays(scope, &pieces) {
             true => None,
             false => self.pass_over_idle(gateway, pieces, !extensions.is_empty())?,
         };
@@ -377,14 +377,11 @@ impl Gathering {
         Ok(gathered)
     }
 
-    /// A group that was finished in one partition may now have rows in another. From version 12 on, its worker
+    /// A group that was finished in one partition may now have rows in another. Its worker
     /// then sends it again as an open one. Only a cache's sheet lets that replace the finished group, and not
     /// under a pushdown. Nothing can be mended that was sent under a focus.
-    fn is_spoiled_by_new_strays(&self, gateway: &Shared, scope: &Scope, pieces: &[Piece]) -> bool {
-        if self.number.is_some()
-            && self.plan.fragment.pushdown.is_open()
-            && gateway.net.versions().has(Version::V12)
-        {
+    fn is_spoiled_by_new_strays(&self, scope: &Scope, pieces: &[Piece]) -> bool {
+        if self.number.is_some() && self.plan.fragment.pushdown.is_open() {
             return false;
         }
         let mut listings =

@@ -240,7 +240,7 @@ impl Statement<'_> {
         Ok(())
     }
 
-    /// Fails if a table that the transaction has truncated or rewritten has gained rows since. A client's query
+    /// Fails if a table that the transaction has truncated has gained rows since. A client's query
     /// would lack them. A write is left to its commit, which fails too.
     async fn require_no_later_rows(
         &self,
@@ -250,10 +250,8 @@ impl Statement<'_> {
         let (gateway, request) = (self.binding.gateway.clone(), self.request);
         let committed = gateway.committed_table(table.id).ok();
         let Some(committed) = committed.filter(|_| !request.is_part) else { return Ok(()) };
-        let is_rewritten = committed.spec.declared.last_filled < table.spec.declared.last_filled;
         let replaced_at = transaction.steps().iter().find_map(|step| match *step {
             Step::Truncate { id, since, .. } if id == table.id => since,
-            Step::Unchanged { id, since, .. } if id == table.id && is_rewritten => Some(since),
             _ => None,
         });
         let through = self.binding.at.fixed().unwrap_or_else(|| self.newest());

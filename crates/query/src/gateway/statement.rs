@@ -467,6 +467,6 @@ impl Shared {
 
     /// The clock by which a request's fragments are planned.
     pub(super) fn clock_at(&self, now_micros: i64, request: &QueryRequest) -> Clock {
-        request.clock(now_micros).under(self.net.versions().in_use())
+        request.clock(now_micros).under(self.net.versions().usable())
     }
 }

@@ -110,7 +110,7 @@ impl Batches {
             .ok_or_else(|| Error::unavailable(format!("it has not caught up with {shard}")))?;
         let table = worker.table_in(&worker.follower.catalog(), shard.table)?;
         let mut fragment = worker.planner.state_fragment(&states, &table)?;
-        fragment.keep_to(worker.net.versions().in_use());
+        fragment.keep_to(worker.net.versions().usable());
         let Shape::Groups { measures, .. } = &mut fragment.shape else {
             return Err(Error::met_a_bug());
         };

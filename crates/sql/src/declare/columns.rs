@@ -1,8 +1,7 @@
 //! A table's columns and constraints, as `CREATE TABLE` and `ALTER TABLE` change them one by one.
 //!
 //! No stored row is touched. Existing rows get their new values from [fills](crate::fill). Where they must be shown
-//! to take those, or to keep a new rule, queries follow the change in its transaction. Under version 11, which has
-//! no fills, an `UPDATE` follows instead.
+//! to take those, or to keep a new rule, queries follow the change in its transaction.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +15,7 @@ use datafusion::{
 };
 use tallyfold_model::{
     Code, Column, ColumnDefault, ColumnRules, ColumnType, Error, Fill, Fills, Reason, TableSpec,
-    Version, time::SessionZone,
+    time::SessionZone,
 };
 
 use super::{
@@ -238,7 +237,9 @@ impl Draft {
     /// only to say what is wrong.
     pub fn finish(mut self) -> Result<(TableSpec, Vec<String>)> {
         let filled = BTreeSet::from_iter(self.fills.keys().copied());
-        let update = if filled.is_empty() { None } else { self.declare_fills()? };
+        if !filled.is_empty() {
+            self.declare_fills()?;
+        }
         let Self { mut spec, former, unproven_fills, unproven_checks, unproven_columns, .. } = self;
         let is_tightened =
             self.is_tightened || !filled.is_empty() || spec.displaces_a_column_of(&former);
@@ -254,10 +255,6 @@ impl Draft {
             && !declared.former_defaults.contains(&defaults)
         {
             declared.former_defaults.push(defaults);
-        }
-        if let Some(update) = update {
-            // Each row is written anew, and so is held to every rule.
-            return Ok((spec, vec![update]));
         }
         let mut probes = Vec::new();
         for &at in &filled {
@@ -283,13 +280,7 @@ impl Draft {
     }
 
     /// Moves the statement's fills into the declaration, and has new rows stamped as needing none.
-    /// Under version 11 it gives the `UPDATE` that has their effect.
-    fn declare_fills(&mut self) -> Result<Option<String>> {
-        if self.clock.version.max(self.spec.since()) < Version::V12 {
-            let last_filled = &mut Arc::make_mut(&mut self.spec.declared).last_filled;
-            *last_filled = self.fills.keys().copied().max().max(*last_filled);
-            return fill::as_update(&self.spec, &self.fills).map(Some);
-        }
+    fn declare_fills(&mut self) -> Result<()> {
         let stamp_column = match self.spec.stamp_column() {
             Some(at) => at,
             None => self.spec.add_hidden_column(ColumnType::Int),
@@ -300,7 +291,7 @@ impl Draft {
         fills.by_column.append(&mut self.fills);
         let default = Some(ColumnDefault::Constant(self.spec.present_stamp().to_string()));
         self.spec.change_rules(stamp_column, |rules| rules.default = default);
-        Ok(None)
+        Ok(())
     }
 
     /// Another column takes the name, the place and the rules of this one, and is filled from it.

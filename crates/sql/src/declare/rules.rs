@@ -181,7 +181,7 @@ pub(super) fn condition(condition: &Expr, table: &TableSpec, clock: Clock) -> Re
     let (select, catalog) = query_of_breaches(&text, table);
     check_conversions(&Names::of_view(&catalog, None).plan(syntax::parse_query(&select)?)?)?;
     let fragment = view_fragment(typed(syntax::parse_query(&select)?, &catalog, None)?)?;
-    fragment.require_known_to(clock.version, table).map_err(carry)?;
+    fragment.require_known_to(clock.version).map_err(carry)?;
     if means_the_same(&select, &catalog, clock, true)? {
         return Ok(text);
     } else if clock.version < Version::V13 {

@@ -68,7 +68,7 @@ pub enum JoinSite {
 /// can use the totals of tiles and rollups.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pairing {
-    /// None, as under version 11. Nor does a join on the workers then follow a window, or run one on its side.
+    /// None. Nor does a join on the workers then follow a window, or run one on its side.
     #[default]
     Never,
     /// Those that follow a window, which has no use for totals.

@@ -472,10 +472,7 @@ async fn decoded(
     let decoded = fragments.iter().map(|bytes| {
         let mut fragment = wire::decode(bytes, &catalog.catalog)?;
         fragment.keep_to(source.clock.version);
-        fragment.require_known_to(
-            source.clock.version,
-            &catalog.catalog.tables[&fragment.table].spec,
-        )?;
+        fragment.require_known_to(source.clock.version)?;
         Ok(fragment)
     });
     aside(is_slow, async { decoded.collect() }).await

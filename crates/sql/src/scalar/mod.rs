@@ -40,12 +40,11 @@ use arrow::{
 };
 pub(crate) use cast::{convert, relabel};
 use datafusion::{
-    common::DFSchema,
     common::ScalarValue,
     error::Result,
     logical_expr::{
-        ColumnarValue, Expr, ExprSchemable, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
-        ScalarUDFImpl, Signature, TypeSignature, Volatility,
+        ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+        Signature, TypeSignature, Volatility,
     },
 };
 pub(crate) use decimal::{
@@ -66,7 +65,7 @@ pub(crate) use untyped::untyped;
 
 use crate::{
     error::{bad_sql, bad_value},
-    types::{INTERVAL, TIME, TIMESTAMP, canonical, type_name, with_timestamps},
+    types::{TIMESTAMP, canonical, type_name, with_timestamps},
 };
 
 type Evaluated<T = ArrayRef> = std::result::Result<T, ArrowError>;
@@ -134,23 +133,6 @@ pub(crate) fn builtins() -> &'static [Arc<ScalarUDF>] {
 
 pub(crate) fn is_builtin(function: &ScalarUDF) -> bool {
     function.inner().downcast_ref::<Function>().is_some()
-}
-
-/// Whether it calls a builtin that version 11 lacks, or gives one a type or a pattern that it did not take then.
-pub(crate) fn is_since_version_12(node: &Expr, schema: &DFSchema) -> bool {
-    let Expr::ScalarFunction(call) = node else { return false };
-    let has = |wanted| call.args.iter().any(|it| it.get_type(schema).is_ok_and(|it| it == wanted));
-    match call.name() {
-        "overlaps" | "position_among" | "product_as" | "to_char_in_zone" => true,
-        "+" | "-" => has(TIME),
-        "date_trunc" | "to_char" if has(TIME) || has(INTERVAL) => true,
-        "to_char" => {
-            let template = call.args[1].as_literal().and_then(ScalarValue::try_as_str);
-            template.is_none_or(|it| it.is_some_and(time::to_char::has_pattern_since_version_12))
-        }
-        "cast" => has(TIME) && has(INTERVAL),
-        _ => false,
-    }
 }
 
 /// Whether it calls a builtin that version 12 lacks.

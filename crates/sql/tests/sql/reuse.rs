@@ -1,6 +1,8 @@
 //! A plan that is made from a template, or kept for a later time, must be the plan made afresh.
 
-use tallyfold_model::Version;
+use std::sync::Arc;
+
+use tallyfold_model::{ColumnType, Table, Version};
 use tallyfold_sql::{Clock, Planned, PlannedQuery};
 
 use crate::harness::{Database, NOW_MICROS};
@@ -18,21 +20,25 @@ async fn plan(database: &Database, sql: &str, now_micros: i64, may_cache: bool) 
 }
 
 #[tokio::test]
-async fn a_plan_under_version_11_calls_no_later_function_and_ends_with_that_version() {
-    let database = Database::new();
+async fn a_plan_under_version_12_calls_no_later_function_and_ends_with_that_version() {
+    let mut database = Database::new();
+    let mut table = Table::clone(&database.table);
+    table.spec.change_rules(5, |kwh| kwh.places_of_sum = Some(3));
+    table.spec.columns[5].column_type = ColumnType::Decimal { precision: 38, scale: 10 };
+    Arc::make_mut(&mut database.catalog).tables.insert(table.id, table.into());
     for statement in [
         "SELECT ?, count(*) FROM r GROUP BY 1",
-        "SELECT count(*) FROM r WHERE ? > '2027-01-01'",
+        "SELECT count(*) FROM r WHERE ? > 1",
         "SELECT row_number() OVER (PARTITION BY ? ORDER BY id) FROM r",
-        "SELECT ts FROM r GROUP BY ts HAVING ? > max(day) ORDER BY ? LIMIT 1",
+        "SELECT kwh FROM r GROUP BY kwh HAVING ? > max(feeder) ORDER BY ? LIMIT 1",
     ] {
-        let sql = statement.replace('?', "time_bucket('1 day', ts, 'Asia/Amman')");
-        let clock = Clock::from(NOW_MICROS).under(Version::V11);
+        let sql = statement.replace('?', "kwh * kwh");
+        let clock = Clock::from(NOW_MICROS).under(Version::V12);
         let planning = database.planner.sandboxed().plan(&sql, &database.catalog, clock, true);
         let Ok(Planned::Query(former)) = planning.await else { panic!("{sql}") };
         let present = plan(&database, &sql, NOW_MICROS, true).await;
         let calls_it =
-            |query: &PlannedQuery| format!("{:?}", query.fragments).contains("zoned_bucket");
+            |query: &PlannedQuery| format!("{:?}", query.fragments).contains("exact product");
         assert!(!calls_it(&former), "{sql}");
         assert!(calls_it(&present) || statement.contains("HAVING"), "{sql}");
         assert!(former.holds_at(clock) && !former.holds_at(NOW_MICROS), "{sql}");

@@ -7,7 +7,7 @@
 //! A round does not wait for a partition that is silent or slow. The ledger
 //! [holds that back](tallyfold_model::Removals::held_back) instead, and it is [asked again](keep_asking).
 
-mod version_11;
+mod older_retractions;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,10 +17,8 @@ use std::{
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Watchdog, rest};
-use tallyfold_ledger::{Arrival, ErasureStep, Findings, Ledger, Questions};
-use tallyfold_model::{
-    NodeId, PartitionId, RemovalId, Result, Shard, Snapshot, TableId, Taken, Version,
-};
+use tallyfold_ledger::{Arrival, ErasureStep, Findings, Ledger};
+use tallyfold_model::{PartitionId, RemovalId, Result, Shard, Snapshot, TableId, Taken, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::Store;
 use tokio::time::Instant;
@@ -52,7 +50,7 @@ pub fn serve(net: &Net, store: &Store) {
     net.serve_with(store.clone(), |store, _, FindTaken(shard, removals)| async move {
         Ok(store.taken(shard, removals).await.ok().flatten())
     });
-    version_11::serve(net, store);
+    older_retractions::serve(net, store);
 }
 
 /// What the replicas have said.
@@ -63,7 +61,6 @@ pub struct Survey {
     pub is_looking: bool,
     /// The partitions that have left a question open, though enough of their replicas are there to erase.
     undecided: BTreeSet<PartitionId>,
-    questions: Questions,
 }
 
 impl Survey {
@@ -76,7 +73,7 @@ impl Survey {
             // No replica erases unless a second one agrees.
             let mut missing = replicas.len().min(2);
             for &replica in replicas {
-                match ask(net, replica, &find, ledger.stretched(TIMEOUT)).await {
+                match net.probe(replica, &find, ledger.stretched(TIMEOUT)).await {
                     Ok(Some(answers)) => return (partition, Some(answers), true),
                     Ok(None) => missing = missing.saturating_sub(1),
                     Err(_) => {}
@@ -94,7 +91,7 @@ impl Survey {
                 survey.findings.entry(removal).or_default().include(partition, taken);
             }
         }
-        Self { questions, ..survey }
+        survey
     }
 
     /// Begins the round that ends at a snapshot.
@@ -105,24 +102,9 @@ impl Survey {
         table: TableId,
         through: Snapshot,
     ) -> Result<()> {
-        version_11::narrow_retractions(net, ledger, table, through).await;
-        let step = match net.versions().has(Version::V12) {
-            true => ErasureStep::BeginWithFindings(through, first_of(self.findings)),
-            false => version_11::beginning(through, &self.questions, self.findings),
-        };
+        older_retractions::narrow_retractions(net, ledger, table, through).await;
+        let step = ErasureStep::BeginWithFindings(through, first_of(self.findings));
         ledger.removals(table).erase(step).await
-    }
-}
-
-async fn ask(
-    net: &Net,
-    replica: NodeId,
-    find: &FindTaken,
-    limit: Duration,
-) -> Result<Option<Answers>> {
-    match net.versions().has(Version::V12) {
-        true => net.probe(replica, find, limit).await,
-        false => version_11::ask(net, replica, find, limit).await,
     }
 }
 

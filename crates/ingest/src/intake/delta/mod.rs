@@ -22,10 +22,9 @@ use parking_lot::Mutex;
 use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PagedDictionary, Writer};
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, Catalog, Column, ColumnType, Error, NodeId, Result, Shard, Table, TableId, Version,
+    Attempt, Catalog, Column, ColumnType, Error, NodeId, Result, Shard, Table, TableId,
 };
-use tallyfold_net::Versions;
-use tokio::{sync::watch, time::Instant};
+use tokio::time::Instant;
 
 use super::{
     study::{Searches, Study},
@@ -79,7 +78,6 @@ pub struct DeltaEncoder(Arc<Shared>);
 
 struct Shared {
     host: Host,
-    versions: watch::Receiver<Versions>,
     dictionaries: Dictionaries,
     studies: Mutex<BTreeMap<TableId, Arc<Mutex<Option<Study>>>>>,
     searches: Searches,
@@ -139,15 +137,10 @@ struct Encoding {
 }
 
 impl DeltaEncoder {
-    pub fn new(
-        host: Host,
-        versions: watch::Receiver<Versions>,
-        dictionaries: Dictionaries,
-    ) -> Self {
+    pub fn new(host: Host, dictionaries: Dictionaries) -> Self {
         Self(Arc::new(Shared {
             searches: Searches::within(host.memory().child(0, dictionaries.budget_bytes())),
             host,
-            versions,
             dictionaries,
             studies: Mutex::default(),
             recoded: Mutex::default(),
@@ -180,10 +173,6 @@ impl DeltaEncoder {
         parcel: &Parcel,
         is_replica: bool,
     ) -> Option<Delta> {
-        // Version 11 codes deltas in another way.
-        if !self.0.versions.borrow().has(Version::V12) {
-            return None;
-        }
         // A batch that is too old to count would only have the dictionary emptied.
         let expiry = Expiry::of(parcel.zone_map.times);
         if parcel.copy.len() > LARGEST_COPY_BYTES || expiry.is_passed_by(table.limit) {
@@ -445,9 +434,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_panic_in_coding_a_delta_costs_only_that_delta() {
         let dictionaries = Dictionaries::in_memory(&Config::default());
-        let versions =
-            watch::channel(Versions { active: Some(Version::V12), ..Versions::default() }).1;
-        let encoder = DeltaEncoder::new(Host::new(MemoryMachine::new(0)), versions, dictionaries);
+        let encoder = DeltaEncoder::new(Host::new(MemoryMachine::new(0)), dictionaries);
         for (name, is_coded) in [("cursed", false), ("t", true)] {
             let table = table_of_integers(name);
             let values = Arc::new(Int64Array::from_iter_values(0..500));

@@ -1,8 +1,8 @@
 //! Brings the whole state to a replica that lags by more than the log.
 //!
-//! The leader has it fetch the `files` of a near replica. If it cannot, and beside a node of version 11, the
-//! leader sends its own records in `pages`. Either way the receiver fills a new index beside its old one and
-//! switches at the end, so a crash half way costs only the work.
+//! The leader has it fetch the `files` of a near replica. If it cannot, the leader sends its own records in
+//! `pages`. Either way the receiver fills a new index beside its old one and switches at the end, so a crash half
+//! way costs only the work.
 //!
 //! No call carries more than a chunk, and none is timed by the work that it sets off. The receiver says that it is
 //! busy meanwhile, and keeps the outcome for an order that is repeated.
@@ -13,7 +13,7 @@ mod pages;
 use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{NodeId, Result, Version};
+use tallyfold_model::{NodeId, Result};
 use tokio::{
     sync::{Mutex, Notify, RwLock},
     time::timeout,
@@ -110,7 +110,6 @@ pub(super) async fn send(node: &Node, to: NodeId, vote: Vote, parcel: Parcel) ->
     let ends = incarnation.incarnation_numbers.ends(to);
     let header = || Header { ends, vote, transfer: node.host.random() };
     if let Some(least) = parcel.view.head.applied
-        && node.cluster.net.versions().has(Version::V12)
         && let Some(vote) = files::direct((node, &incarnation), to, header(), least).await?
     {
         return Ok(vote);

@@ -43,7 +43,6 @@ impl Run<'_> {
             if !is_allowed || !mends.is_for(error, has_several) {
                 continue;
             }
-            let pairing = if first.pairing == Pairing::Never { Pairing::Never } else { pairing };
             let statistics = JoinStatistics { site: site.or(first.site), pairing, ..first.clone() };
             match query.with_statistics(statistics).await {
                 Ok(placed) if tried.iter().any(|it| it.join_steps() == placed.join_steps()) => {}

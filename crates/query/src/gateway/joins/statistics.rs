@@ -2,7 +2,7 @@
 
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::TryStreamExt;
-use tallyfold_model::{Code, Result, Version};
+use tallyfold_model::{Code, Result};
 use tallyfold_sql::{InputSize, JoinInput, JoinStatistics, Pairing, PlannedQuery};
 
 use crate::{
@@ -20,10 +20,7 @@ pub async fn join_statistics(run: &mut Run<'_>, query: &PlannedQuery) -> Result<
         inputs: inputs.collect::<Result<_>>()?,
         limits: config.joins,
         site: config.join_site,
-        pairing: match run.gateway.net.versions().has(Version::V12) {
-            true => Pairing::AfterWindows,
-            false => Pairing::Never,
-        },
+        pairing: Pairing::AfterWindows,
     };
     let placed = query.with_statistics(statistics.clone()).await;
     let is_refused = placed.is_err_and(|it| it.code == Code::Unsupported);

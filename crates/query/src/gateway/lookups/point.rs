@@ -16,7 +16,6 @@ use crate::{
     plan::Plan,
     point::{KeyTest, MOST_TEMPLATES, PointPlan, PointQuery, PointResult},
     region::{Region, times_passing},
-    scheduled::Call,
     tree::is_out_of_reach,
     tuning::gateway::BRIEF_BYTES,
 };
@@ -116,8 +115,7 @@ impl Run<'_> {
         let is_plain = !tests.is_empty()
             && self.at.look_back().is_none()
             && self.stats.costs().profile.is_none()
-            && !Transaction::is_pending(table.id)
-            && gateway.net.versions().has(PointQuery::SINCE);
+            && !Transaction::is_pending(table.id);
         let template =
             is_plain.then(|| gateway.templates.get(&gateway.planner, table, fragment, &others));
         let template = template.transpose()?.flatten();

@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Version};
+use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot};
 
 pub use self::lease::Lease;
 use super::{
@@ -66,14 +66,14 @@ impl Run<'_> {
         }
     }
 
-    /// The same, but if the cluster can apply the encoded regrouping to the groups, it takes that and does so.
+    /// The same, but it takes any encoded regrouping, and applies that to the groups.
     pub async fn shuffled_or_regrouped(
         &mut self,
         plan: &Arc<Plan>,
         regrouping: &mut Option<Bytes>,
     ) -> Result<Rows> {
-        let Shared { planner, net, .. } = &**self.gateway;
-        let Some(regrouping) = regrouping.take_if(|_| net.versions().has(Version::V12)) else {
+        let planner = &self.gateway.planner;
+        let Some(regrouping) = regrouping.take() else {
             return self.shuffled(plan).await;
         };
         let plan = Plan::compile(planner, plan.table.clone(), plan.fragment.clone())?;

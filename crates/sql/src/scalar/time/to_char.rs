@@ -86,7 +86,7 @@ type Case = fn(&str) -> String;
 
 enum Piece<'a> {
     Text(&'a str),
-    Pattern { name: &'static str, field: Field, case: Case, is_padded: bool },
+    Pattern { field: Field, case: Case, is_padded: bool },
 }
 
 /// The pattern that a template begins with, and the rest.
@@ -99,7 +99,7 @@ fn pattern_at(template: &str) -> Option<(Piece<'_>, &str)> {
             cases.into_iter().find_map(|case| {
                 let rest = unpadded.unwrap_or(template).strip_prefix(&case(pattern))?;
                 let is_padded = unpadded.is_none();
-                Some((Piece::Pattern { name: pattern, field, case, is_padded }, rest))
+                Some((Piece::Pattern { field, case, is_padded }, rest))
             })
         },
     )
@@ -131,21 +131,6 @@ pub(crate) fn shows_zone(template: &str) -> bool {
         matches!(piece, Piece::Pattern { field: Field::Offset(_) | Field::Abbreviation, .. })
     };
     pieces(template).is_ok_and(|pieces| pieces.iter().any(is_zone))
-}
-
-/// Whether a template has a pattern that version 11 lacks.
-pub(in crate::scalar) fn has_pattern_since_version_12(template: &str) -> bool {
-    let is_new = |piece: &Piece| match *piece {
-        Piece::Text(_) => false,
-        Piece::Pattern { name, is_padded: false, .. } => {
-            !["MM", "DDD", "DD", "Month", "Day"].contains(&name)
-        }
-        Piece::Pattern { name, .. } => {
-            ["SSSSS", "SSSS", "WW", "W", "IDDD", "D", "OF", "TZH", "TZM", "TZ", "CC"]
-                .contains(&name)
-        }
-    };
-    pieces(template).is_ok_and(|pieces| pieces.iter().any(is_new))
 }
 
 /// What the patterns are read from.

@@ -1,4 +1,5 @@
-//! The same until version 12 is active. The replicas are asked once, and a gap stays wide if none answers.
+//! Narrows the gaps of batches that were retracted under version 11, and still await their erasure.
+//! The replicas are asked once, and a gap stays wide if none answers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,29 +8,17 @@ use std::{
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{ErasureStep, Findings, Ledger, Questions, Takings};
-use tallyfold_model::{
-    Error, KeySet, NodeId, RemovalId, Result, Shard, Snapshot, Span, TableId, Taken, Version,
-};
+use tallyfold_ledger::{ErasureStep, Ledger};
+use tallyfold_model::{Error, KeySet, RemovalId, Result, Shard, Snapshot, Span, TableId, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::Store;
 use tokio::time::timeout;
 
-use super::{Answers, FindTaken, TIMEOUT};
+use super::TIMEOUT;
 
 const NARROWING_TIMEOUT: Duration = Duration::from_secs(3);
 /// One entry of the log has the values of up to 512 retractions.
 const MOST_RETRACTED_KEYS: usize = 32;
-
-/// Asks what the deletions of some snapshots have taken. The reply is `None` while the replica is looking.
-#[derive(Serialize, Deserialize)]
-struct ListTaken(Shard, BTreeSet<Snapshot>);
-
-impl Request for ListTaken {
-    type Reply = Option<Vec<Option<Taken>>>;
-    const METHOD: Method = Method { id: 247, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
-}
 
 /// Asks for the `cluster_by` values of some retracted batches, by the snapshots that saved and retracted them.
 #[derive(Serialize, Deserialize)]
@@ -42,43 +31,15 @@ impl Request for ListRetractedKeys {
 }
 
 pub fn serve(net: &Net, store: &Store) {
-    async fn answers(store: &Store, shard: Shard, asked: &[RemovalId]) -> Result<Answers> {
-        let answers = store.taken(shard, asked.iter().copied().collect()).await?;
-        answers.ok_or_else(|| Error::unavailable(format!("{shard} has not caught up")))
-    }
-    net.serve_with(store.clone(), |store, _, ListTaken(shard, deletions)| async move {
-        let asked =
-            Vec::from_iter(deletions.into_iter().map(|at| RemovalId { at, retracted: None }));
-        let mut answers = answers(&store, shard, &asked).await?;
-        Ok(asked.iter().map(|it| answers.remove(it)).collect())
-    });
     net.serve_with(store.clone(), |store, _, ListRetractedKeys(shard, lives)| async move {
         let asked = lives.into_iter().map(|(saved, at)| RemovalId { at, retracted: Some(saved) });
         let asked = Vec::from_iter(asked);
-        let mut answers = answers(&store, shard, &asked).await?;
+        let answers = store.taken(shard, asked.iter().copied().collect()).await?;
+        let mut answers =
+            answers.ok_or_else(|| Error::unavailable(format!("{shard} has not caught up")))?;
         let keys = |it| answers.remove(it).flatten().map_or(KeySet::Any, |it| it.keys);
         Ok(asked.iter().map(keys).collect())
     });
-}
-
-pub(super) async fn ask(
-    net: &Net,
-    replica: NodeId,
-    FindTaken(shard, deletions): &FindTaken,
-    limit: Duration,
-) -> Result<Option<Answers>> {
-    let list = ListTaken(*shard, deletions.iter().map(|it| it.at).collect());
-    let all = net.call(replica, &list, limit).await?.filter(|all| all.len() == deletions.len());
-    Ok(Some(deletions.iter().copied().zip(all.unwrap_or_default()).collect()))
-}
-
-/// The step that begins a round. It names only the deletions of which every partition has told.
-pub fn beginning(through: Snapshot, questions: &Questions, findings: Findings) -> ErasureStep {
-    let whole = findings.into_iter().filter(|(removal, finding)| {
-        questions.iter().all(|(it, asked)| !asked.contains(removal) || finding.by.contains(it))
-    });
-    let takings = Takings::from_iter(whole.map(|(removal, finding)| (removal.at, finding.taken)));
-    ErasureStep::BeginInDetail(through, takings)
 }
 
 /// Tells the ledger the `cluster_by` values of the batches that were retracted under version 11, and that the
