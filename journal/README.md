@@ -260,6 +260,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | --- | --- | --- |
 | [migration](migration.md) | A node converts its whole folder before it serves, and one voter converts the ledger. | Yes |
 | [rolling-upgrades](rolling-upgrades.md) | The ledger has one active version, which an operator raises. | Yes |
+| [dropping-version-11](dropping-version-11.md) | What only ran beside release 0.5 is deleted, and its successors are tested on recorded disks. | Yes |
 | [tagged-encoding](tagged-encoding.md) | A value is stored by position if that can hold it, and otherwise as MessagePack with names. | Yes |
 
 ## Building and testing

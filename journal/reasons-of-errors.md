@@ -28,4 +28,4 @@ The Kafka consumer also took any bad row whose message had `in the view` for one
 
 **The cost.** Until the cluster is finalized, a division by zero or an invalid value that another node meets has the SQLSTATE 22000.
 
-**Tests.** `a_sqlstate_goes_by_the_cause_and_not_by_the_words`, four of whose statements get another answer from `bb7305f1`, and `an_error_keeps_its_reason_once_every_node_can_read_that`.
+**Tests.** `a_sqlstate_goes_by_the_cause_and_not_by_the_words`, four of whose statements get another answer from `bb7305f1`, and `an_error_keeps_its_reason`.
