@@ -179,7 +179,7 @@ pub(crate) fn named(name: &ast::DataType) -> Result<DataType> {
             )));
         }
         Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => match named(item)? {
-            item if item.is_nested() || item.is_temporal() => {
+            item if item.is_nested() => {
                 return Err(unsupported(format!(
                     "nothing can be cast to {name}; write ARRAY[...]"
                 )));

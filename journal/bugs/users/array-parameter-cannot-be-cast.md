@@ -8,6 +8,10 @@ broken promise · plain use · D56, P21
 
 **Cause.** crates/postgres/src/parameter.rs:138 writes the parameter as a typed array, and crates/sql/src/types.rs:171 refuses any cast of that to an array of times. Line 191 refuses the plain `NUMERIC` as an item.
 
-**Fix.** It is open. This has been proposed: cast an array item by item, with the scalar's rules.
+**Fix.** An array is cast as its items would be. Each item of an `ARRAY[…]` gets the cast before the items share a type, and [typing](../../../crates/sql/src/typing/arrays.rs) converts those of a constant one by one, so the session's zone and a quoted number's places count as they do for one value. That replaces the rule that respelt only quoted arrays of dates and timestamps. Any other array goes through the cast's kernel, which knows no zone and would heed a text's offset, so those casts are refused. Before `finalize`, a `CHECK`, a fill or a materialized view cannot have the new forms.
 
-**Test.** The case, which is expected to fail.
+Some 480 statements were compared with PostgreSQL 15, in three zones. The first try cast the items after they had been respelt, which rounded `1e-40` to 0 where the scalar is refused.
+
+**Cost.** In a debug build, an upsert of 5,000 rows takes 2.4 s with the casts and 1.8 s without, most of it for the list of numerics. No message changes.
+
+**Test.** The case, `answers::time` and `answers::expressions` in `sql`, and `postgres::drivers` in `end_to_end`.

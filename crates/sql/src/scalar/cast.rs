@@ -50,8 +50,7 @@ pub(super) const BUILTINS: &[Builtin] = &[
         name: "numeric",
         types: |given, _| {
             let [from] = given else { return None };
-            let (before, after) = digits(from).unwrap_or(types::UNDECLARED_DIGITS);
-            let to = types::decimal(before, after);
+            let to = any_numeric_for(from);
             is_possible(from, &to).then(|| (vec![to.clone()], to))
         },
         kernel: |call| call.array(0),
@@ -96,6 +95,26 @@ pub(super) const NEAREST_REAL: &[Builtin] = &[Builtin {
         Ok(Arc::new(ListArray::try_new(item, offsets, rounded(&items), nulls)?))
     },
 }];
+
+/// The name of a cast to `NUMERIC[]` with no digits given. Typing makes other casts of it, so no worker meets it.
+pub(crate) const NUMERIC_ARRAY: &str = "numeric array";
+
+pub(super) const TO_NUMERIC_ARRAY: &[Builtin] = &[Builtin {
+    name: NUMERIC_ARRAY,
+    types: |given, _| {
+        let [from] = given else { return None };
+        let item = if let DataType::List(item) = from { item.data_type() } else { from };
+        let to = DataType::new_list(any_numeric_for(item), true);
+        is_possible(from, &to).then(|| (vec![to.clone()], to))
+    },
+    kernel: |call| call.array(0),
+}];
+
+/// The decimal that a cast to plain `NUMERIC` gives a value of this type.
+fn any_numeric_for(from: &DataType) -> DataType {
+    let (before, after) = digits(from).unwrap_or(types::UNDECLARED_DIGITS);
+    types::decimal(before, after)
+}
 
 fn as_real(x: f64) -> Option<f64> {
     let narrow = f64::from(x as f32);

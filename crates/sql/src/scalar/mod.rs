@@ -38,7 +38,7 @@ use arrow::{
     datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef},
     error::ArrowError,
 };
-pub(crate) use cast::{convert, relabel};
+pub(crate) use cast::{NUMERIC_ARRAY, convert, relabel};
 use datafusion::{
     common::ScalarValue,
     error::Result,
@@ -116,6 +116,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         arrays::COMPARISON,
         cast::NEAREST_REAL,
         arithmetic::EXACT_PRODUCT,
+        cast::TO_NUMERIC_ARRAY,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

@@ -6,13 +6,17 @@ use std::ops::ControlFlow;
 
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{Array, BinaryOperator, DataType, Expr, FunctionArg, FunctionArguments},
+    sql::sqlparser::ast::{
+        Array, ArrayElemTypeDef::SquareBracket, BinaryOperator, DataType, Expr, FunctionArg,
+        FunctionArguments,
+    },
 };
 use tallyfold_model::{Declared, Version};
 
 use super::{
     calls::{in_places, with_arguments},
-    casts::written_cast,
+    casts::{is_cast_by_items, written_cast},
+    expressions::is_text,
     fields, is_any_numeric,
     numerals::is_tiny,
     parts_of, quantifiers,
@@ -134,6 +138,13 @@ fn retyped_form(expr: &Expr) -> Option<&'static str> {
         Expr::InList { list, .. } if list.len() >= SHORTEST_SET && list.iter().any(is_row) => {
             Some("a long list of rows")
         }
+        Expr::Cast { expr: array, data_type: DataType::Array(SquareBracket(item, _)), .. }
+            if is_cast_by_items(item)
+                && !(is_text(array)
+                    && matches!(**item, DataType::Date | DataType::Timestamp(..))) =>
+        {
+            Some("a cast to an array of times or of NUMERIC")
+        }
         Expr::Value(_) if is_tiny(expr) => Some("a number too small for a decimal"),
         Expr::Function(call) => match (parts_of(&call.name).last()?.as_str(), &call.args) {
             // The parser takes the `ALL` of `LIKE ALL` for a function.
@@ -180,6 +191,7 @@ mod tests {
             &format!("(a, b) IN ({})", ["(1, 2)"; SHORTEST_SET].join(", ")),
             "time_bucket('1 day', ts, \"offset\" => '06:00')",
             "x > 1e-40::numeric",
+            "(ARRAY[ts]::date[])[1] = day",
             "in_time_zone('Asia/Tokyo', ts::date = day)",
         ] {
             assert!(waits(text, Version::V12) && !waits(text, Version::V13), "{text}");

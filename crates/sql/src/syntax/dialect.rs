@@ -110,7 +110,7 @@ impl VisitorMut for Dialect<'_> {
         self.inner_depth += 1;
         mark_tiny(expr);
         shorten_operands(expr);
-        flow(super::quantifiers::prepare(expr))
+        flow(super::casts::cast_each_item(expr).and_then(|()| super::quantifiers::prepare(expr)))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {

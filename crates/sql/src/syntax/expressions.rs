@@ -3,8 +3,8 @@
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        self, ArrayElemTypeDef::SquareBracket, BinaryOperator, CastKind, Expr, FunctionArg,
-        FunctionArgExpr, FunctionArguments, Ident, ObjectName, UnaryOperator, Value,
+        self, BinaryOperator, CastKind, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
+        Ident, ObjectName, UnaryOperator, Value,
     },
 };
 
@@ -15,26 +15,15 @@ use super::{
     name_of,
     numerals::{TINY, numeral},
     parts_of,
-    quantifiers::{MAKE_ARRAY, element, marked},
+    quantifiers::{MAKE_ARRAY, marked},
 };
-use crate::error::{bad_sql, carry, unsupported};
+use crate::error::{bad_sql, unsupported};
 
 pub(super) fn respell(expr: Expr) -> Result<Expr> {
     if let Some(condition) = super::rows::by_fields(&expr) {
         return Ok(condition);
     }
     Ok(match expr {
-        // How a time is read depends on its own type, and not on the one that it meets.
-        Expr::Cast {
-            ref expr, data_type: ast::DataType::Array(SquareBracket(item, _)), ..
-        } if is_time(&item)
-            && let Expr::Value(constant) = &**expr
-            && let Value::SingleQuotedString(array) = &constant.value =>
-        {
-            let times = crate::text::elements(array).map_err(carry)?.into_iter().map(element);
-            let elem = times.map(|time| cast(time, (*item).clone())).collect();
-            Expr::Array(ast::Array { elem, named: true })
-        }
         Expr::Cast { expr, data_type: ast::DataType::Unspecified, .. } => call(TINY, vec![*expr]),
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
             narrowing_cast(*expr, data_type)?
@@ -159,10 +148,6 @@ pub(super) fn is_text(expr: &Expr) -> bool {
 /// Whether it is a quoted constant, or a parameter that may become one.
 pub(super) fn is_untyped(expr: &Expr) -> bool {
     is_text(expr) || matches!(expr, Expr::Value(it) if matches!(it.value, Value::Placeholder(_)))
-}
-
-fn is_time(data_type: &ast::DataType) -> bool {
-    matches!(data_type, ast::DataType::Date | ast::DataType::Timestamp(..))
 }
 
 pub(crate) fn number(digits: &str) -> Expr {

@@ -122,6 +122,15 @@ impl Typer<'_> {
         let wanted = scalar::operand_types(&func, &given)?;
         match (name, &args[..]) {
             _ if time::reads_clock(name) => return self.reading_of_clock(name),
+            ("cast", _)
+                if let DataType::List(item) = &given[1]
+                    && item.data_type().is_temporal() =>
+            {
+                return self.cast_to_times(args.swap_remove(0), item.data_type());
+            }
+            (scalar::NUMERIC_ARRAY, _) => {
+                return self.cast_to_numerics(args.swap_remove(0), &wanted[0]);
+            }
             ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
             ("relabel", _) => return relabel(args.swap_remove(0), &given[1]),
             ("||" | "array_cat", _) if given.iter().any(|own| matches!(own, DataType::List(_))) => {

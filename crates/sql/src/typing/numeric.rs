@@ -40,8 +40,16 @@ use crate::{
 pub(super) const PREFIX: &str = "numeric ";
 
 /// The functions that only hand on or compare their arguments, whatever their type.
-const CHOOSING: [&str; 7] =
-    ["is_among", "cast", "coalesce", "nullif", "greatest", "least", "make_array"];
+const CHOOSING: [&str; 8] = [
+    "is_among",
+    "cast",
+    scalar::NUMERIC_ARRAY,
+    "coalesce",
+    "nullif",
+    "greatest",
+    "least",
+    "make_array",
+];
 const SUBSCRIPTS: [&str; 2] = ["array_element", "array_slice"];
 
 /// A call of the function of packed numerics that stands for the one with this name.

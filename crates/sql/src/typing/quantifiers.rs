@@ -176,7 +176,7 @@ impl Typer<'_> {
 }
 
 /// The items of a constant array. Those of a quoted one have no type yet.
-fn items_of(constant: &ScalarValue) -> Result<Option<Vec<Expr>>> {
+pub(super) fn items_of(constant: &ScalarValue) -> Result<Option<Vec<Expr>>> {
     Ok(match constant {
         ScalarValue::Utf8(Some(text)) => {
             let texts = crate::text::elements(text).map_err(carry)?.into_iter();
