@@ -34,6 +34,7 @@ const MATCHED: &str = "\0matched ";
 
 /// Readies one step, whose inputs and subqueries are ready.
 pub(crate) fn prepared(step: LogicalPlan) -> Result<LogicalPlan> {
+    let step = step.map_expressions(|it| it.transform_up(self_contained)).data()?;
     match step {
         LogicalPlan::Subquery(_) if is_correlated(&step) => with_inputs(step, |plan| {
             let plan = with_own_parts_apart(plan)?;
@@ -43,6 +44,19 @@ pub(crate) fn prepared(step: LogicalPlan) -> Result<LogicalPlan> {
         LogicalPlan::Filter(_) => step.map_expressions(|it| it.transform_up(minding_nulls)).data(),
         _ => Ok(step),
     }
+}
+
+/// Has a subquery's value worked out once, if its only outer columns are those that its own lateral joins bind.
+fn self_contained(mut node: Expr) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarSubquery(Subquery { subquery: rows, outer_ref_columns, .. }) = &mut node
+        && !outer_ref_columns.is_empty()
+        && rows.exists(|step| Ok(matches!(step, LogicalPlan::Subquery(_))))?
+        && !is_correlated(rows)
+    {
+        outer_ref_columns.clear();
+        return Ok(Transformed::yes(node));
+    }
+    Ok(Transformed::no(node))
 }
 
 /// Takes away the [`fenced`] steps' fences, once the rules have run.

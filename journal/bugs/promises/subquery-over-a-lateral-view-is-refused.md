@@ -6,8 +6,10 @@ broken promise · unusual use · P21
 
 **Showed.** `SELECT (SELECT max(x) FROM v)` gets a 400 "Correlated scalar subquery must be aggregated" if `v` has a `LATERAL`, in 2 runs of 2. It refers to no outer row. Two checks left it.
 
-**Cause.** Unknown. The view's own lateral references seem to count as the subquery's.
+**Cause.** DataFusion lists every outer reference below a subquery as that subquery's, also those that a lateral join within it binds. The list stayed when the join was rewritten.
 
-**Fix.** It is open. This has been proposed: Take as outer references only those that nothing within the subquery binds.
+**Fix.** The list is cleared once the subquery's lateral joins [have been rewritten](../../../crates/sql/src/joins/laterals.rs). If one is left for DataFusion, that waits [until the gateway runs the plan](../../../crates/sql/src/decorrelation.rs). To clear it early there too was tried first, and broke 18 queries that had worked, since the list also keeps the join's columns from being pruned. No message changes.
 
-**Test.** The case, which is expected to fail.
+Of 114 queries, with six forms of `LATERAL`, 110 now give PostgreSQL's answer. The others have `NOT IN` in a `HAVING` over such a join that is left, and are refused as before; `NOT EXISTS` serves.
+
+**Test.** The case, and the end of `first_matches.slt`.

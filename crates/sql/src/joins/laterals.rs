@@ -8,13 +8,18 @@ use datafusion::{
     common::tree_node::{Transformed, TransformedResult, TreeNode},
     error::Result,
     logical_expr::{
-        Expr, Join, JoinType, LogicalPlan, Projection, Window, expr_rewriter::NamePreserver, ident,
+        Expr, Join, JoinType, LogicalPlan, Projection, Window,
+        expr::{Exists, InSubquery},
+        expr_rewriter::NamePreserver,
+        ident,
     },
 };
 
 use super::{
     asof::nearest_match,
-    expressions::{any_node, columns_of, conjuncts, filtered, has_subquery, substitute},
+    expressions::{
+        any_node, columns_of, conjuncts, filtered, has_subquery, is_correlated, substitute,
+    },
     first_matches::{FirstMatches, has_sort},
     hidden::Names,
     row_functions,
@@ -46,7 +51,26 @@ pub(crate) fn without_laterals(plan: LogicalPlan) -> Result<LogicalPlan> {
         };
         Ok(joined.map_or(Transformed::no(step), Transformed::yes))
     });
-    rewritten.data()
+    let whole = rewritten.data()?.transform_up_with_subqueries(|step| {
+        step.map_expressions(|it| it.transform_up(without_bound_references))
+    });
+    whole.data()
+}
+
+/// DataFusion also lists as a subquery's outer columns those that a lateral join within it binds. While such a join is
+/// left, the list must stay, since it keeps the columns that the join reads from being pruned.
+fn without_bound_references(mut node: Expr) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarSubquery(subquery)
+    | Expr::Exists(Exists { subquery, .. })
+    | Expr::InSubquery(InSubquery { subquery, .. }) = &mut node
+        && !subquery.outer_ref_columns.is_empty()
+        && subquery.subquery.all_out_ref_exprs().is_empty()
+        && !is_correlated(&subquery.subquery)
+    {
+        subquery.outer_ref_columns.clear();
+        return Ok(Transformed::yes(node));
+    }
+    Ok(Transformed::no(node))
 }
 
 fn lateral_join(join: &Join, names: &mut Names) -> Result<Option<LogicalPlan>> {
