@@ -31,7 +31,7 @@ pub struct StandIns {
 impl StandIns {
     /// `None` if the plan has a subquery, through which no column is followed.
     pub(crate) fn of(plan: &LogicalPlan) -> Option<Self> {
-        let mut classes = Classes { merged_into: vec![WHOLE], slots: BTreeMap::new() };
+        let mut classes = Classes { merged_into: vec![WHOLE, SHORT], slots: BTreeMap::new() };
         let output = classes.of_step(plan)?;
         let allowed = |all: &[Class]| all.iter().map(|&it| classes.root(it) != WHOLE).collect();
         let inputs = classes.slots.iter().map(|(&at, columns)| (at, allowed(columns))).collect();
@@ -44,6 +44,8 @@ type Class = usize;
 
 /// The class of those that have none.
 const WHOLE: Class = 0;
+/// The class of those that have no long text. They may meet any other, and be computed with.
+const SHORT: Class = 1;
 
 struct Classes {
     /// For each class, a lower one that it is a part of, or itself.
@@ -65,7 +67,9 @@ impl Classes {
 
     fn merge(&mut self, one: Class, other: Class) {
         let (one, other) = (self.root(one), self.root(other));
-        self.merged_into[one.max(other)] = one.min(other);
+        if one != SHORT && other != SHORT {
+            self.merged_into[one.max(other)] = one.min(other);
+        }
     }
 
     #[recursive::recursive]
@@ -83,16 +87,17 @@ impl Classes {
         let exprs = step.expressions().into_iter().map(|it| self.of_expr(&it, &of_column));
         let exprs = exprs.collect::<Option<Vec<_>>>()?;
         let output = match step {
-            TableScan(scan) if slot_of(step).is_some() || is_own_rows(scan) => {
+            TableScan(scan) if let Some(slot) = slot_of(step) => {
                 // An input has all the columns of its source, whichever of them the scan passes on.
                 let columns =
                     Vec::from_iter(scan.source.schema().fields().iter().map(|_| self.fresh()));
-                self.slots.extend(slot_of(step).map(|at| (at, columns.clone())));
+                self.slots.insert(slot, columns.clone());
                 match &scan.projection {
                     Some(read) => read.iter().map(|&at| columns[at]).collect(),
                     None => columns,
                 }
             }
+            TableScan(scan) if is_own_rows(scan) => vec![SHORT; width],
             Projection(_) | Aggregate(_) => exprs,
             Filter(_)
             | Sort(_)
@@ -101,9 +106,10 @@ impl Classes {
             | LogicalPlan::Distinct(Distinct::All(_)) => inputs.concat(),
             Window(_) => [inputs.concat(), exprs].concat(),
             Union(_) => {
-                let pairs = inputs.iter().flat_map(|it| it.iter().zip(&inputs[0]));
-                pairs.for_each(|(&own, &first)| self.merge(own, first));
-                inputs[0].clone()
+                let all = Vec::from_iter((0..width).map(|_| self.fresh()));
+                let pairs = inputs.iter().flat_map(|it| it.iter().zip(&all));
+                pairs.for_each(|(&own, &shared)| self.merge(own, shared));
+                all
             }
             Join(join) => {
                 // Its sides may have columns of one name, if it gives only those of one.

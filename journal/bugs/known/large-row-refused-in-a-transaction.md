@@ -6,7 +6,7 @@
 
 **Fix.** A text of over 64 KiB is spilled at the gateway, and a [stand-in](../../../crates/query/src/gateway/stream/long_texts.rs) goes through the sandbox: its first 64 KiB and its rank among the texts that begin so. That keeps order and equality, so it serves sorts, unions, joins and windows alike. To sort at the gateway instead would have mended only plans that need no sandbox at all.
 
-A column [takes stand-ins](../../../crates/sql/src/stand_ins.rs) unless the gateway computes with it, as `LIKE` in such a transaction does, or runs a subquery. Its values then stay whole, and may still get a 413.
+A column [takes stand-ins](../../../crates/sql/src/stand_ins.rs) unless the gateway computes with it, or runs a subquery. Its values then stay whole, and may still get a 413.
 
 **Test.** The case, `postgres::limits::large_rows_*` in `end_to_end`, and `stand_ins_compare_as_their_texts_do` in `tallyfold-query`.
 

@@ -417,6 +417,12 @@ async fn large_rows_are_read_in_a_transaction_that_has_written_to_their_table() 
     reads_large_rows("INSERT INTO t VALUES (9, 'a')", "SELECT * FROM t ORDER BY id").await;
 }
 
+#[tokio::test]
+async fn large_rows_are_filtered_in_a_transaction_that_has_written_to_their_table() {
+    let query = "SELECT * FROM t WHERE s LIKE 'x%' ORDER BY id";
+    reads_large_rows("INSERT INTO t VALUES (9, 'a')", query).await;
+}
+
 #[test]
 fn only_long_texts_that_nothing_is_computed_from_are_set_aside() {
     let cluster = Cluster::start(1);
@@ -426,7 +432,11 @@ fn only_long_texts_that_nothing_is_computed_from_are_set_aside() {
         "CREATE TABLE t AS SELECT {long} AS a, {long} AS b FROM generate_series(1, 3) g"
     ));
     client.ask("BEGIN; INSERT INTO t VALUES ('a', 'b')");
-    for tail in ["ORDER BY a DESC LIMIT 3", "WHERE a = b ORDER BY a DESC"] {
+    for tail in [
+        "ORDER BY a DESC LIMIT 3",
+        "WHERE a = b ORDER BY a DESC",
+        "WHERE a LIKE 'x%' ORDER BY a DESC",
+    ] {
         assert_eq!(client.ask(&format!("SELECT right(b, 2) FROM t {tail}")), "T N x3 x2 x1 C ZT");
     }
     client.ask("INSERT INTO t VALUES ('a', repeat('x', 70000) || 1)");
