@@ -57,12 +57,12 @@ impl Front {
 
     /// Fails unless the client may add rows to it.
     async fn table_to_write(&self, name: &[String], request: &QueryRequest) -> Result<Arc<Table>> {
-        request.require_writable()?;
         request.rights.require_somewhere(Right::Write)?;
         let committed = before(request.deadline(), self.catalog()).await?;
         request.now_micros(self.host.wall_clock_micros());
         let catalog = request.catalog(committed)?;
         let name = catalog.resolve_target(name)?;
+        request.require_rows_writable(&name)?;
         request.rights.require_on(Right::Write, &name)?;
         table_to_write(&catalog, &name).cloned()
     }

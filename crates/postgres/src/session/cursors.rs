@@ -142,12 +142,13 @@ impl Session {
         Ok(Rows::none(&format!("MOVE {passed}")))
     }
 
+    pub(super) fn close_all_cursors(&mut self) -> Rows {
+        self.transaction.cursors.clear();
+        self.transaction.portals.clear();
+        Rows::none("CLOSE CURSOR ALL")
+    }
+
     pub(super) fn close_cursor(&mut self, name: &str) -> Result<Rows> {
-        if name == "all" {
-            self.transaction.cursors.clear();
-            self.transaction.portals.clear();
-            return Ok(Rows::none("CLOSE CURSOR ALL"));
-        }
         self.transaction.cursors.remove(name).ok_or_else(|| no_cursor(name))?;
         Ok(Rows::none("CLOSE CURSOR"))
     }

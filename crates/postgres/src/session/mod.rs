@@ -71,6 +71,11 @@ fn words_of_command(sql: &str) -> Result<Vec<String>> {
     Ok(verb.map_or(words, |verb| vec![verb.into()]))
 }
 
+/// Whether the last of a statement's words stands in quotes, and so is no keyword.
+fn ends_in_quotes(sql: &str, words: &[&str]) -> Result<bool> {
+    Ok(tallyfold_sql::marked_words(sql)?[words.len() - 1].1.is_some())
+}
+
 /// Whether a statement is a write that gives rows. Unlike a query, it does nothing until it is executed.
 fn is_returning(sql: &str) -> Result<bool> {
     let words = words_of_command(sql)?;
@@ -176,12 +181,12 @@ impl Session {
             return self.set_config(&call);
         }
         if let ["set", .., "default"] = words[..]
-            && tallyfold_sql::marked_words(sql)?[words.len() - 1].1.is_some()
+            && ends_in_quotes(sql, &words)?
         {
             self.assign(Assignment::parse(&words[1..])?.without_keyword())?;
             return Ok(Rows::none("SET"));
         }
-        if let Some(rows) = self.command(&words)? {
+        if let Some(rows) = self.command(sql, &words)? {
             return Ok(rows);
         }
         match words[..] {
@@ -342,7 +347,7 @@ impl Session {
     }
 
     /// `None` if the statement is for the gateway.
-    fn command(&mut self, words: &[&str]) -> Result<Option<Rows>> {
+    fn command(&mut self, sql: &str, words: &[&str]) -> Result<Option<Rows>> {
         Ok(Some(match words {
             ["set", rest @ ..] => self.set(rest).map(|()| Rows::none("SET"))?,
             ["reset", "all"] => {
@@ -370,7 +375,7 @@ impl Session {
                 (self.statements, self.last, self.seen) = Default::default();
                 Rows::none("DISCARD ALL")
             }
-            ["deallocate", .., "all"] => {
+            ["deallocate", .., "all"] if !ends_in_quotes(sql, words)? => {
                 self.statements.clear();
                 Rows::none("DEALLOCATE ALL")
             }
@@ -379,6 +384,7 @@ impl Session {
                 Rows::none("DEALLOCATE")
             }
             ["fetch", rest @ ..] => self.fetch(rest)?,
+            ["close", "all"] if !ends_in_quotes(sql, words)? => self.close_all_cursors(),
             ["close", name] => self.close_cursor(name)?,
             // Its temporary tables have been dropped by now, and it has none of the others.
             ["discard", "plans" | "sequences" | "temp" | "temporary"] | ["unlisten", _] => {

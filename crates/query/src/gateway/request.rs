@@ -14,7 +14,7 @@ use tallyfold_host::{Queue, Work};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{
     Catalog, Code, Concealed, DATABASE, Error, PartitionId, Reason, Result, Right, Rights,
-    SearchPath, Snapshot, Table, ZoneMap, time::SessionZone,
+    SearchPath, Snapshot, Table, TemporarySchema, ZoneMap, time::SessionZone,
 };
 use tallyfold_sql::{CURRENT_USER, Caveat, Clock, NamesRead, OutputColumn, mentions};
 use tokio::time::Instant;
@@ -163,6 +163,11 @@ impl QueryRequest {
         let message = "cannot execute this statement in a read-only transaction";
         let refusal = || Error::new(Code::Forbidden, message).because(Reason::ReadOnly);
         (!self.is_read_only).then_some(()).ok_or_else(refusal)
+    }
+
+    /// The same for a write to a table's rows. As in PostgreSQL, those of a temporary one may always be written.
+    pub fn require_rows_writable(&self, table: &str) -> Result<()> {
+        TemporarySchema::of(table).map_or_else(|| self.require_writable(), |_| Ok(()))
     }
 
     /// What it is told once its time is up.

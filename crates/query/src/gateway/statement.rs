@@ -330,8 +330,12 @@ impl<'a> Statement<'a> {
     }
 
     fn authorize(&self, planned: &Planned) -> Result<()> {
-        if matches!(planned, Planned::Change(_)) {
-            self.request.require_writable()?;
+        match planned {
+            Planned::Change(tallyfold_sql::Statement::Write(write)) => {
+                self.request.require_rows_writable(&self.catalog.tables[&write.table].spec.name)?;
+            }
+            Planned::Change(_) => self.request.require_writable()?,
+            _ => {}
         }
         authorize(&self.request.rights, planned, &self.catalog, &self.binding.committed)
     }

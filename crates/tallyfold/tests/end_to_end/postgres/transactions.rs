@@ -371,3 +371,38 @@ async fn the_unnamed_portal_has_the_rows_of_when_it_was_bound() {
     with_portal(&mut client, "DELETE FROM t").say(b'E', REST_OF_P);
     assert_eq!(client.say(b'E', [0; 5]).say(b'S', "").hear(), "1 2 1 2 C N 7 C Z");
 }
+
+#[test]
+fn all_in_quotes_is_a_name() {
+    let cluster = Cluster::start(1);
+    expect(
+        &mut Client::ready(&cluster),
+        &[
+            (r#"PREPARE "all" AS SELECT 1; PREPARE p AS SELECT 2; DEALLOCATE "all""#, "C C C Z"),
+            ("EXECUTE p", "T N 2 C Z"),
+            (r#"EXECUTE "all""#, "26000 Z"),
+            ("SET client_min_messages = warning; BEGIN", "C C ZT"),
+            (r#"DECLARE "all" CURSOR FOR SELECT 1; DECLARE c CURSOR FOR SELECT 2"#, "C C ZT"),
+            (r#"CLOSE "all"; FETCH c"#, "C T 2 C ZT"),
+            (r#"FETCH "all""#, "34000 ZE"),
+        ],
+    );
+}
+
+#[tokio::test]
+async fn a_read_only_transaction_writes_only_the_rows_of_temporary_tables() {
+    let cluster = with_one_row(1).await;
+    expect(
+        &mut Client::ready(&cluster),
+        &[
+            ("CREATE TEMPORARY TABLE w (n INT)", "C Z"),
+            ("SET default_transaction_read_only = on", "C Z"),
+            ("INSERT INTO w SELECT n FROM t UNION ALL SELECT 1", "C Z"),
+            ("BEGIN; UPDATE w SET n = n + 1; DELETE FROM w WHERE n = 2; COMMIT", "C C C C Z"),
+            ("SELECT n FROM w", "T N 8 C Z"),
+            ("INSERT INTO t SELECT n FROM w", "25006 Z"),
+            ("COPY t FROM STDIN", "25006 Z"),
+            ("TRUNCATE w", "25006 Z"),
+        ],
+    );
+}
