@@ -35,7 +35,7 @@ All four were still open.
 | --- | --- | --- |
 | A give-up excused every earlier 410. | No removal or give-up excuses a refusal if a write that was sent afterwards has an earlier snapshot. The judges of keyed tables and of the fleet still take a later removal for a reason. | Of 226 forged refusals of looks back at `readings`, 220 are caught, and none was. Some of the forged ones join a table that has removals. Of 19 fetches all are caught, and none was. `--plant` has both. |
 | A failure of `restore --list` was passed over. | It breaks P53, and so does a list that does not end with the newest backup. | A wrapper that fails that command breaks a real history. `--plant` has it. |
-| A 410 that sql.md allows was flagged. | It is allowed and counted if a removal within the query's times took a district's last rows, and a district that the query names has no row left in its times. This is the one rule that became looser. `look-back-needs-a-row-in-its-window` still shows that refusal. | In a forged record that refusal passes. It is caught if the named district has a row, or if no district was emptied. |
+| A 410 that sql.md allows was flagged. | It is allowed and counted if a removal within the query's times took a district's last rows, and a district that the query names has no row left in its times. This is the one rule that became looser. `look-back-needs-a-row-in-its-window` showed that refusal. | In a forged record that refusal passes. It is caught if the named district has a row, or if no district was emptied. |
 | Final checks were run again at a lower load. | That is no rule of a judge, and stays open until they have run on a quiet machine. | |
 
 The planted error "a late batch does not count" was missed once, since it had picked an answer without a late batch. It now picks one that has some.
@@ -51,6 +51,8 @@ The planted error "a late batch does not count" was missed once, since it had pi
 
 A first try with one large batch held on `f9352a16`: its parts take 150 KB of the page's 256. The ending took 54 s on 9 nodes and 126 s on 12. `keys.py --steps`, which CI runs, leaves it out. No history with all faults has run with it, and the sweep's bug was not planted.
 
-## A gap that stays
+## A longer retention
 
-`_record.py 771302` broke P33 at 9 probes and P13 at 4 answers, under the old judge too. A retention went from 26 to 32 s at snapshot 1100, and a row that was 30 s old was saved at 1104, below the old watermark. sql.md says that a longer retention takes late rows at once, so the row rightly counts. Each probe shows that row, and each answer has one row more than the judge. The judge knows only one watermark for a table, which never falls. It needs a second for the rows that are saved after a longer retention, and until then a run can fail so by chance.
+`_record.py 771302` broke P33 at 9 probes and P13 at 4 answers, under the old judge too. A retention went from 26 to 32 s at snapshot 1100, and a row that was 30 s old was saved at 1104, below the old watermark. sql.md says that a longer retention takes late rows at once, so the row rightly counts. Each probe shows that row, and each answer has one row more than the judge. The judge knew only one watermark for a table, which never fell.
+
+It now lets that fall at a confirmed `ALTER` that lengthens the retention of a table whose watermark may fall, and only if a later row lies below the former one. That stays as a floor for all earlier rows and their updates. Any other record is judged as before. `--plant` has a longer retention that brings an expired row back.
