@@ -8,6 +8,8 @@ broken promise · plain use · P20, D9
 
 **Cause.** crates/query/src/gateway/survivors.rs:40 seeks a survivor only within the query's times, though the gap forgets only values of which no row at all is left.
 
-**Fix.** It is open. This has been proposed: Accept a survivor of any time from before the removal. A value that never had a row must stay refused, or refusals would name the erased one.
+**Fix.** A gap forgets a value only when no row at all has it, so a survivor of any time shows that its value is none of those. The gateway now has several searches for a gap, and any one clears it: by the columns that a `DELETE` tested, within the query's times, and over all times. The last comes last because it reads the named values' whole history, and may need more partitions. Only a query that was refused before pays for it, so the main job pays nothing (reasoned).
 
-**Test.** The case, which is expected to fail.
+A value without any row stays refused, and must. The erased value looks just like it, so to answer the one and refuse the other would name the erased one. `district <> 'north'` stays refused too, since it asks for the values that are not listed.
+
+**Test.** The case.

@@ -5,7 +5,8 @@
 //! A query that names its meters is answered if each has a survivor. One that names the erased meter is
 //! refused just like one that names a meter which never was, so refusals do not give the erased one away.
 //!
-//! A gap also forgets each `cluster_by` value of which no row is left. A value with a survivor is none of those.
+//! A gap also forgets each `cluster_by` value of which no row is left. A value with a survivor of any time is
+//! none of those.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -34,15 +35,21 @@ struct Search {
 }
 
 impl Search {
-    /// `None` if no survivors can show that a filter passes none of a gap's rows.
-    fn that_clears(gap: &Gap, filter: &[Expr], table: &Table, at: Snapshot) -> Option<Self> {
-        let by = |criterion: &_| Self::by(criterion, filter, table, gap.tested_through(at));
-        let criterion = gap.detail.criterion.as_ref().and_then(|it| criterion_at(it, table, at));
-        criterion.as_ref().and_then(by).or_else(|| {
-            let Region { times, keys } = Region::of(filter, &table.spec);
-            gap.detail.remaining_keys.as_ref().filter(|known| !known.overlaps(&keys))?;
-            by(&Criterion { columns: vec![table.spec.cluster_by?], times })
-        })
+    /// Those of which any one, if it finds all its survivors, shows that a filter passes none of a gap's rows.
+    /// The search of the query's own times comes before that of all times, since it needs no other rows.
+    fn that_clear(gap: &Gap, filter: &[Expr], table: &Table, at: Snapshot) -> Vec<Self> {
+        let Region { times, keys } = Region::of(filter, &table.spec);
+        let tested = gap.detail.criterion.as_ref().and_then(|it| criterion_at(it, table, at));
+        let mut criteria = Vec::from_iter(tested);
+        if let Some(column) = table.spec.cluster_by
+            && gap.detail.remaining_keys.as_ref().is_some_and(|known| !known.overlaps(&keys))
+        {
+            criteria.extend([times, None].map(|times| Criterion { columns: vec![column], times }));
+        }
+        let by = |criterion| Self::by(criterion, filter, table, gap.tested_through(at));
+        let mut searches = Vec::from_iter(criteria.iter().filter_map(by));
+        searches.dedup();
+        searches
     }
 
     /// `None` unless the filter names values of all the criterion's columns.
@@ -85,7 +92,8 @@ fn is_among(column: &Expr, values: Vec<ScalarValue>) -> Expr {
 /// What one query has found out about survivors.
 #[derive(Default)]
 pub struct Survivors {
-    wanted: Vec<Search>,
+    /// For each gap, the searches that may clear it.
+    wanted: Vec<Vec<Search>>,
     found: Vec<Search>,
     /// For each table, the last removal whose erased rows the latest fragment is known not to want.
     cleared: BTreeMap<TableId, Snapshot>,
@@ -113,15 +121,16 @@ impl Run<'_> {
         self.check_not_overtaken(table)?;
         let survivors = &mut self.survivors;
         if !survivors.is_searching {
-            let searches: Option<Vec<_>> =
-                gaps.iter().map(|gap| Search::that_clears(gap, filter, table, at)).collect();
-            let is_hopeless = searches.is_none();
-            let (provisional, finals): (Vec<_>, Vec<_>) =
-                gaps.iter().partition(|it| it.is_provisional());
-            let may_be_lifted = !provisional.is_empty()
-                && finals.iter().all(|gap| Search::that_clears(gap, filter, table, at).is_some());
-            survivors.wanted = searches.unwrap_or_default();
-            survivors.wanted.retain(|search| !survivors.found.contains(search));
+            let searches =
+                Vec::from_iter(gaps.iter().map(|gap| Search::that_clear(gap, filter, table, at)));
+            let is_hopeless = searches.iter().any(Vec::is_empty);
+            let may_be_lifted = gaps.iter().any(|gap| gap.is_provisional())
+                && gaps
+                    .iter()
+                    .zip(&searches)
+                    .all(|(gap, own)| gap.is_provisional() || !own.is_empty());
+            survivors.wanted = if is_hopeless { Vec::new() } else { searches };
+            survivors.wanted.retain(|own| !own.iter().any(|it| survivors.found.contains(it)));
             if is_hopeless || !survivors.wanted.is_empty() {
                 survivors.is_provisional = may_be_lifted;
                 return self.gateway.check_unerased(table, at);
@@ -135,15 +144,22 @@ impl Run<'_> {
     pub(super) async fn find_survivors(&mut self) -> Result<bool> {
         let wanted = std::mem::take(&mut self.survivors.wanted);
         let is_any_wanted = !wanted.is_empty();
-        for search in wanted {
-            if self.survivors.found.contains(&search) {
+        let mut fruitless = Vec::new();
+        'gaps: for searches in wanted {
+            if searches.iter().any(|it| self.survivors.found.contains(it)) {
                 continue;
-            } else if !self.catalog.tables[&search.fragment.table].was_visible_at(search.snapshot)
-                || self.count_survivors(&search).await? < search.values
-            {
-                return Ok(false);
             }
-            self.survivors.found.push(search);
+            for search in searches {
+                if !fruitless.contains(&search)
+                    && self.catalog.tables[&search.fragment.table].was_visible_at(search.snapshot)
+                    && search.values <= self.count_survivors(&search).await?
+                {
+                    self.survivors.found.push(search);
+                    continue 'gaps;
+                }
+                fruitless.push(search);
+            }
+            return Ok(false);
         }
         Ok(is_any_wanted)
     }
