@@ -98,6 +98,17 @@ impl LedgerClient {
         }
     }
 
+    pub async fn verdict_if_barred(
+        &self,
+        parts: Parts,
+        clause: Option<Clause>,
+    ) -> Result<Option<Outcome>> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.verdict_if_barred(parts, clause).await,
+            Self::Worker(worker) => worker.verdict_if_barred(parts, clause).await,
+        }
+    }
+
     pub async fn home(
         &self,
         table: TableId,

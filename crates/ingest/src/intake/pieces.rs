@@ -3,8 +3,10 @@
 use std::{borrow::Cow, time::Duration};
 
 use futures::future::join_all;
-use tallyfold_ledger::{Commit, Premises, Route};
-use tallyfold_model::{Attempt, Code, Error, Partition, PartitionId, Result, Shard};
+use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Premises, Route};
+use tallyfold_model::{
+    Attempt, Code, Error, Partition, PartitionId, Result, Shard, Snapshot, WriterId,
+};
 use tokio::time::sleep;
 
 use super::{
@@ -77,11 +79,49 @@ impl<'a> Copier<'a> {
         let mut others = Vec::from_iter(first.pieces.iter().zip(&first.attempts));
         others.sort_by_key(|(piece, _)| piece.parcel.rows);
         others.pop();
-        if others.len() <= MOST_PARTS_AHEAD && others.iter().all(|(it, _)| it.is_small_part()) {
+        if others.len() <= MOST_PARTS_AHEAD
+            && others.iter().all(|(it, _)| it.is_small_part())
+            && !self.may_have_erased_rows()
+        {
             first.ahead = self.copy_pieces(others, 0).await;
         }
         self.begun = Some(first);
         Ok(())
+    }
+
+    /// Whether the batch may be a given-up one of which rows have been erased. A look-up finds no such batch.
+    pub(super) fn may_have_erased_rows(&self) -> bool {
+        self.table.real_losses().next().is_some() && self.intake.ledger.has_erased(self.table.id)
+    }
+
+    /// The verdict on a batch that a give-up bars, whose copies would put its erased rows on the disks again.
+    pub(super) async fn verdict_if_barred(
+        &mut self,
+        clause: Option<&Clause>,
+    ) -> Result<Option<Outcome>> {
+        let Self { intake, table, .. } = *self;
+        let first = match self.begun.take() {
+            Some(begun) => begun,
+            None => self.begin_try().await?,
+        };
+        let mut others = Vec::new();
+        for Piece { partition, parcel, route } in &first.pieces {
+            others.push(Commit {
+                shard: Shard { table: table.id, partition: *partition },
+                epoch: Snapshot::EMPTY,
+                batch: parcel.batch.clone(),
+                // No writer can have such an attempt.
+                attempt: Attempt { writer: WriterId(0), serial: others.len() as u64 },
+                digest: parcel.digest,
+                rows: parcel.rows,
+                zone_map: intake.narrowest_zone_map(table, parcel).await,
+                route: route.clone(),
+            });
+        }
+        self.begun = Some(first);
+        let beside = self.rest.as_ref().map(|rest| rest.beside);
+        let parts = Parts { first: others.remove(0), others, beside };
+        intake.ledger.verdict_if_barred(parts, clause.cloned()).await
     }
 
     /// The commits of all the pieces of a try, in the order of their attempts.

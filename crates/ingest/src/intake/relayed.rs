@@ -72,6 +72,9 @@ struct RetentionTime;
 struct Find(TableId, BatchId);
 
 #[derive(Serialize, Deserialize)]
+struct VerdictIfBarred(Parts, Option<Clause>);
+
+#[derive(Serialize, Deserialize)]
 struct Retract(TableId, BatchId, Option<TokenHash>);
 
 #[derive(Serialize, Deserialize)]
@@ -142,6 +145,12 @@ impl Request for RetentionTime {
 impl Request for Find {
     type Reply = Option<(PartitionId, Entry)>;
     const METHOD: Method = method(51);
+}
+
+impl Request for VerdictIfBarred {
+    type Reply = Option<Outcome>;
+    const METHOD: Method = method(206);
+    const SINCE: Version = Version::V13;
 }
 
 impl Request for Retract {
@@ -221,6 +230,9 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     });
     net.serve_with(ledger.clone(), |ledger, _, Find(table, batch)| async move {
         ledger.find(table, &batch).await
+    });
+    net.serve_with(ledger.clone(), |ledger, _, VerdictIfBarred(parts, clause)| async move {
+        ledger.verdict_if_barred(parts, clause).await
     });
     net.serve_with(ledger.clone(), |ledger, _, Retract(table, batch, token)| async move {
         unless_revoked(token, ledger.removals(table).retract(&batch)).await
@@ -353,6 +365,17 @@ impl Relayed {
         batch: &BatchId,
     ) -> Result<Option<(PartitionId, Entry)>> {
         self.relay.call(&Find(table, batch.clone())).await
+    }
+
+    pub async fn verdict_if_barred(
+        &self,
+        parts: Parts,
+        clause: Option<Clause>,
+    ) -> Result<Option<Outcome>> {
+        match self.relay.net.versions().has(VerdictIfBarred::SINCE) {
+            true => self.relay.call(&VerdictIfBarred(parts, clause)).await,
+            false => Ok(None),
+        }
     }
 
     pub async fn retract(&self, table: TableId, batch: &BatchId) -> Result<Snapshot> {

@@ -50,10 +50,21 @@ impl Shared {
         shard: Shard,
         parcel: &Parcel,
     ) -> ZoneMap {
+        if unlisted_column(table, parcel).is_none() {
+            return parcel.zone_map.clone();
+        }
+        let zone_map = match self.allowances.is_left(shard) {
+            true => self.narrowest_zone_map(table, parcel).await,
+            false => parcel.zone_map.clone(),
+        };
+        self.allowances.charge(shard, &zone_map.keys);
+        zone_map
+    }
+
+    /// The same, whatever allowance is left.
+    pub(super) async fn narrowest_zone_map(&self, table: &Table, parcel: &Parcel) -> ZoneMap {
         let mut zone_map = parcel.zone_map.clone();
-        let is_unlisted = table.is_keyed() && zone_map.keys == KeySet::Any;
-        let Some(column) = table.spec.cluster_by.filter(|_| is_unlisted) else { return zone_map };
-        if self.allowances.is_left(shard) {
+        if let Some(column) = unlisted_column(table, parcel) {
             let (spec, copy) = (table.spec.clone(), parcel.copy.clone());
             let list = move || match copies::read(&spec, Reader::new(&copy)) {
                 Ok(rows) => KeySet::of_at_most(rows.column(column), KeySet::MOST_IN_A_UNION),
@@ -61,9 +72,13 @@ impl Shared {
             };
             zone_map.keys = self.work_on(parcel.rows as usize, list).await;
         }
-        self.allowances.charge(shard, &zone_map.keys);
         zone_map
     }
+}
+
+/// A keyed table's `cluster_by` column, if a zone map has too little space for its values.
+fn unlisted_column(table: &Table, parcel: &Parcel) -> Option<usize> {
+    table.spec.cluster_by.filter(|_| table.is_keyed() && parcel.zone_map.keys == KeySet::Any)
 }
 
 #[cfg(test)]

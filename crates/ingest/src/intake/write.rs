@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{ControlFlow, Range},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -210,6 +210,19 @@ impl<'a> Copier<'a> {
         })
     }
 
+    /// The same as [`Self::copy`], unless the ledger has a verdict that needs no copies.
+    async fn copy_unless_barred(
+        &mut self,
+        clause: Option<&Clause>,
+    ) -> Result<ControlFlow<Outcome, Copies>> {
+        if self.may_have_erased_rows()
+            && let Some(verdict) = Box::pin(self.verdict_if_barred(clause)).await?
+        {
+            return Ok(ControlFlow::Break(verdict));
+        }
+        self.copy().await.map(ControlFlow::Continue)
+    }
+
     /// Makes the batch durable under new attempts: in some partition, or in the owners of its keys.
     pub async fn copy(&mut self) -> Result<Copies> {
         let Self { intake, parcel, .. } = *self;
@@ -319,16 +332,23 @@ impl Shared {
             departure.put_off_if_late(self.ledger.beat());
         }
         copier.slot = departure.wait_to_copy().await;
-        let mut copies = match &mut permit {
+        let copied = match &mut permit {
             Some(permit) => {
                 let standing = permit.standing(parcel);
                 // A backlog's claims wait for its place, or those of live batches would queue behind them.
                 if !standing.is_backlog {
                     Box::pin(copier.route_ahead()).await?;
                 }
-                permit.copy(standing, Box::pin(copier.copy())).await?
+                permit.copy(standing, Box::pin(copier.copy_unless_barred(clause))).await?
             }
-            None => copier.copy().await?,
+            None => Box::pin(copier.copy_unless_barred(clause)).await?,
+        };
+        let mut copies = match copied {
+            ControlFlow::Continue(copies) => copies,
+            ControlFlow::Break(Outcome::Duplicate(snapshot)) => {
+                return Ok(Receipt::of_duplicate(table, snapshot, parcel));
+            }
+            ControlFlow::Break(_) => return Err(conflict(&parcel.batch)),
         };
         if let Some(permit) = &mut permit {
             self.await_turns(&copies.parts, permit).await?;

@@ -15,7 +15,7 @@ use tallyfold_model::{
 
 use super::{Identity, lookup::Sought};
 use crate::{
-    IdentitySet, Ledger, Outcome, Parts,
+    Clause, IdentitySet, Ledger, Outcome, Parts,
     moved_rows::{MovedRows, Survivors, Trail},
     node::Node,
     storage::{View, Whereabouts},
@@ -61,6 +61,25 @@ impl Ledger {
         };
         let attempt = Attempt { writer: WriterId(0), serial: 0 };
         Ok(earliest.map(|it| FirstSaved { position: (it, attempt), digest: None }))
+    }
+
+    /// The verdict on a batch that a give-up keeps from being saved again, and so needs no copies. It gives
+    /// nothing for any other. The attempts must be ones that can never be committed.
+    pub async fn verdict_if_barred(
+        &self,
+        parts: Parts,
+        clause: Option<Clause>,
+    ) -> Result<Option<Outcome>> {
+        let node = &self.0;
+        let is_barred = match parts.beside {
+            Some(beside) => node.is_rest_barred(&parts, beside).await,
+            None => node.after_loss(&parts).await.map(|it| matches!(it, AfterLoss::Decided(_))),
+        };
+        if !is_barred.or_else(|it| if it.code == Code::Conflict { Ok(true) } else { Err(it) })? {
+            return Ok(None);
+        }
+        let outcome = Box::pin(self.commit_with(parts, clause)).await?;
+        Ok(matches!(outcome, Outcome::Duplicate(_) | Outcome::Conflict).then_some(outcome))
     }
 }
 

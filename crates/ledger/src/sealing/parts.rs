@@ -106,6 +106,17 @@ impl Node {
         }
     }
 
+    /// Whether the batch that some parts are to join has been removed. Fails if some of their rows may have been.
+    pub(super) async fn is_rest_barred(&self, parts: &Parts, beside: Snapshot) -> Result<bool> {
+        let (table, batch) = (parts.table(), parts.batch());
+        let saved = self.find_parts(table, batch).await?;
+        let first = saved.first().map_or(beside, |(_, entry)| entry.snapshot);
+        if self.removed_at(table, batch, first).await.is_some() {
+            return Ok(true);
+        }
+        self.read_view(self.furthest(), |it| it.require_untouched(parts, first)).map(|()| false)
+    }
+
     /// See [`crate::Ledger::may_have_lost_rows`].
     pub async fn may_have_lost_rows(
         &self,

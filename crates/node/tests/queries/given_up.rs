@@ -29,6 +29,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("removed_batches_stay_removed_without_manifests", || removed(&SEALED).boxed_local()),
     ("deleted_rows_stay_deleted", || deleted(&OPEN).boxed_local()),
     ("deleted_rows_stay_deleted_without_manifests", || deleted(&SEALED).boxed_local()),
+    ("a_resend_puts_no_erased_row_on_a_disk", || erased("").boxed_local()),
+    ("a_keyed_resend_puts_no_erased_row_on_a_disk", || erased("PRIMARY KEY").boxed_local()),
     ("a_replacement_and_a_batch_from_an_offset_are_sent_again", || clauses().boxed_local()),
     ("batches_that_were_all_removed_need_no_operator", || all_removed().boxed_local()),
     ("a_dropped_table_is_named_and_given_up", || dropped().boxed_local()),
@@ -254,6 +256,29 @@ async fn deleted(setup: &'static Setup) -> Result<()> {
     ensure!(scene.save(1).await.is_err_and(|error| error.code == Code::Conflict));
     scene.fill(5000..5012).await?;
     scene.expect(5000..5012).await
+}
+
+async fn erased(key: &str) -> Result<()> {
+    const SECRET: &str = "Zq7-private-Xk2";
+    let mut scene = Scene(Cluster::start(&OPEN).await);
+    scene.run(&format!("CREATE TABLE t (n INT {key}, name TEXT)")).await?;
+    let [trimmed, retracted] = [format!("n,name\n1,{SECRET}\n2,"), format!("n,name\n3,{SECRET}")];
+    let has_secret = |cluster: &Cluster| {
+        let mut files = cluster.machines.iter().flat_map(|machine| machine.image().files);
+        files.any(|(_, bytes)| bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes()))
+    };
+    scene.0.save("t", "p", 0, &trimmed).await?;
+    scene.0.save("t", "p", 1, &retracted).await?;
+    ensure!(has_secret(&scene.0), "the search finds nothing even before");
+    scene.run("DELETE FROM t WHERE n = 1").await?;
+    scene.retract(1).await?;
+    scene.destroy_rows().await;
+    scene.give_up(1).await?;
+    let refusal = scene.0.save("t", "p", 0, &trimmed).await;
+    ensure!(refusal.is_err_and(|error| error.code == Code::Conflict) && !has_secret(&scene.0));
+    ensure!(scene.0.save("t", "p", 1, &retracted).await?.duplicate && !has_secret(&scene.0));
+    scene.save(5).await?;
+    scene.expect([5]).await
 }
 
 async fn clauses() -> Result<()> {
