@@ -113,7 +113,7 @@ impl Writer<'_> {
         let most = self.front.most_origins_apart;
         if most < self.trace.holders.len() || 2 * most < batches {
             let origins = Vec::from_iter(former.iter().map(|it| &it.origin));
-            return Box::pin(self.in_shared_batches(new, &origins, &lifetimes)).await;
+            return Box::pin(self.in_shared_batches(new, &origins, &lifetimes, batches)).await;
         }
         grouped(new, lifetimes.into_iter().zip(former.iter().map(|it| &it.origin)))
     }

@@ -1,7 +1,8 @@
 //! The rows of an update that meets very many batches share new ones, and each records its origin.
 //!
-//! They are sorted only by the step of the retention in which their old batches end. The origins go to a hidden
-//! column, which a table gains when it first needs one, and by which a retraction deletes its batch's rows.
+//! They are sorted only by the step in which their old batches end. It is a step of the retention, or of the shortest
+//! one that would still keep them, since the table may get that later. The origins go to a hidden column, which a
+//! table gains when it first needs one, and by which a retraction deletes its batch's rows.
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,16 +14,23 @@ use tallyfold_model::{
 use tallyfold_query::predicate_of_origins;
 use tallyfold_sql::unnamed_rows;
 
-use super::{Lifetime, origins::grouped, own_rows::Piece, statement::Writer};
+use super::{
+    Lifetime, MOST_BATCHES_WITH_LINEAGES, origins::grouped, own_rows::Piece, statement::Writer,
+};
 use crate::Front;
 
+/// A transaction that has so many batches goes by the steps of the present retention, which need fewer.
+const MOST_BATCHES_FOR_SHORT_STEPS: usize = MOST_BATCHES_WITH_LINEAGES / 8 * 5;
+
 impl Writer<'_> {
-    /// The new forms of some rows by their batches' lineages, given the origin and the lifetime of each.
+    /// The new forms of some rows by their batches' lineages, given the origin and the lifetime of each, and how
+    /// many batches the table has got so far.
     pub(super) async fn in_shared_batches(
         &self,
         rows: &RecordBatch,
         origins: &[&Option<RowOrigin>],
         lifetimes: &[Lifetime],
+        batches: usize,
     ) -> Result<Vec<Piece>> {
         let (table, ledger) = (self.table, &self.front.ledger);
         let rows = self.with_origins(rows, origins).await?;
@@ -30,9 +38,17 @@ impl Writer<'_> {
         let shards = ledger.shards(table.id, self.snapshot())?;
         let newest = shards.iter().filter_map(|it| Some(it.zone_map.times?.last)).max();
         let retention = table.spec.retention.unwrap_or(Duration::MAX);
+        let may_split = table.spec.time_column.is_some()
+            && !table.spec.expires_by_row()
+            && batches < MOST_BATCHES_FOR_SHORT_STEPS;
+        // If the voters are slow to tell the time, the newest row is the best guess at it.
+        let now = if may_split { ledger.retention_micros().await.ok().or(newest) } else { None };
         let by_step = |lifetime: &Lifetime| match *lifetime {
             Lifetime::Until(last) => {
-                let end = RetentionWatermark::over(last, retention).0 - 1;
+                // Under a retention that is a step shorter than its age, the whole step has expired.
+                let age = now.map(|now| Duration::from_micros(now.abs_diff(last) / 24 * 23));
+                let shortest = age.map_or(retention, |age| age.min(retention));
+                let end = RetentionWatermark::over(last, shortest).0 - 1;
                 Lifetime::Until(end.min(newest.unwrap_or(last)).max(last))
             }
             other => other,

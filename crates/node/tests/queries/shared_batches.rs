@@ -15,12 +15,14 @@ use crate::{
     Story,
     cluster::{Cluster, Setup},
     removals::{Open, SMALL, retract},
+    state_tables::at,
 };
 
 pub const STORIES: &[(&str, Story)] = &[
     ("updates_and_retractions_follow_a_model", || modelled().boxed_local()),
     ("an_open_update_brings_no_retracted_row_back", || overtaken().boxed_local()),
     ("a_batch_cannot_choose_its_origins", || forged().boxed_local()),
+    ("shared_rows_follow_any_shorter_retention", || shortened().boxed_local()),
 ];
 
 const SHARING: Setup = Setup {
@@ -112,5 +114,22 @@ async fn forged() -> Result<()> {
     cluster.save("t", "other", 0, csv).await?;
     ensure!(retract(&cluster, 1).await.is_none());
     ensure!(cluster.ask("SELECT count(*), max(k) FROM t", None).await?.rows == [[10, 7]]);
+    Ok(())
+}
+
+/// The rows are of one day, and each retention ends between two of them.
+async fn shortened() -> Result<()> {
+    let (cluster, ages_minutes) = (with_batches(0).await?, [1400, 1200, 700, 500, 100, 70, 20, 9]);
+    for (seq, age) in (0..).zip(ages_minutes) {
+        cluster.save("t", "p", seq, &format!("k,ts\n{age},{}", at(-60 * age))).await?;
+    }
+    cluster.ask("UPDATE t SET n = 1", None).await?;
+    for pair in ages_minutes.windows(2) {
+        let minutes = (pair[0] + pair[1]) / 2;
+        cluster.ask(&format!("ALTER TABLE t SET (retention = '{minutes} minutes')"), None).await?;
+        sleep(Duration::from_secs(10)).await;
+        let oldest = cluster.ask("SELECT max(k) FROM t", None).await?.rows;
+        ensure!(oldest == [[pair[1]]], "{oldest:?} is the oldest under {minutes} minutes");
+    }
     Ok(())
 }
