@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{AlterTable, Ledger, Step, Transaction};
 use tallyfold_model::{
     Catalog, Code, Column, ColumnType, Declaration, Declared, Error, Note, Notes, Result,
-    RetentionWatermark, Table, TableSpec, TemporarySchema, name_in,
+    RetentionWatermark, Table, TableSpec, TemporarySchema, Version, name_in,
 };
 
-use crate::{location::refused, manifest::column_changes};
+use crate::{PackedIdentities, location::refused, manifest::column_changes};
 
 /// One thing that a restore has the cluster declare. Each is safe to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub enum RestoredDeclaration {
     NoRetractions(String),
     /// A table's [former floor](crate::TableManifest::former_floor). It has all its batches by now.
     Floor(String, RetentionWatermark),
+    /// The identities that a table's source had used. It has all its batches and its watermark by now.
+    Identities(String, PackedIdentities),
     /// A table's rules. It has all its columns by now, and is searched for superseded rows that break them. The
     /// command of the release before sends only this.
     Rules(String, Arc<Declared>),
@@ -95,6 +97,10 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
         }
         RestoredDeclaration::Floor(name, floor) => {
             Some(Step::InheritFloor(catalog.table(&name)?.id, floor))
+        }
+        RestoredDeclaration::Identities(name, used) => {
+            let step = Step::InheritIdentities(catalog.table(&name)?.id, used.unpack()?.into());
+            (Some(Version::V13) <= ledger.version().active).then_some(step)
         }
         RestoredDeclaration::Rules(name, declared)
         | RestoredDeclaration::CheckedRules(name, declared) => {

@@ -8,7 +8,7 @@ use tallyfold_model::{
 };
 
 use crate::{
-    Backups, LostRows, Manifest, TableManifest, ViewManifest, declarations,
+    Backups, LostRows, Manifest, PackedIdentities, TableManifest, ViewManifest, declarations,
     manifest::column_changes,
 };
 
@@ -122,6 +122,9 @@ impl Backups {
         for table in Vec::from_iter(catalog.tables_in_use()).into_iter().rev() {
             let lost = |loss| LostRows::from(head.inherited(table.id, loss));
             let offsets = head.offsets(table.id);
+            let used = head
+                .used_identities(table.id)
+                .filter(|_| Some(Version::V13) <= self.ledger.version().active);
             let kept_taken = self.ledger.identities_kept_taken(table.id).await?;
             let statuses = self.ledger.shards(table.id, head.snapshot)?;
             // A shard whose batches have all expired just now is not listed, and no part would tell.
@@ -134,6 +137,7 @@ impl Backups {
                 columns_changed_at,
                 watermark: table.watermark,
                 former_floor: head.floor(table.id),
+                used_identities: used.and_then(PackedIdentities::of),
                 losses: table.real_losses().map(lost).collect(),
                 kept_taken,
                 retractions_barred: head.retractions_barred(table.id),

@@ -15,7 +15,7 @@ use tallyfold_model::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Part;
+use crate::{PackedIdentities, Part};
 
 /// Formats 1 and 2 are still read. Neither says when columns were changed, and format 1 has no
 /// generations and no losses. Format 3 has no primary keys. Format 4 has nothing that needs version 11.
@@ -91,6 +91,9 @@ pub struct TableManifest {
     /// Batches below this had expired under a shorter retention. Those that it has there came later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former_floor: Option<RetentionWatermark>,
+    /// The identities of all its batches, also of those that had expired.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub used_identities: Option<PackedIdentities>,
     /// The batches that had been given up.
     #[serde(default)]
     pub losses: Vec<LostRows>,

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{Catalog, InheritedLoss, Loss, RetentionWatermark, Shard, Snapshot, TableId};
 
-use crate::{Offsets, rules::State};
+use crate::{Offsets, UsedIdentities, rules::State};
 
 /// The newest state that a replica had at some moment. It does not move on.
 pub struct LedgerHead {
@@ -44,6 +44,11 @@ impl LedgerHead {
     /// The time below which batches have expired from a table, if its watermark is lower.
     pub fn floor(&self, table: TableId) -> Option<RetentionWatermark> {
         self.state.floor(table)
+    }
+
+    /// What tells a table's late batches from those that have expired, unless none can expire.
+    pub fn used_identities(&self, table: TableId) -> Option<&UsedIdentities> {
+        self.state.identities_to_inherit(table)
     }
 
     /// What a table that is restored from this snapshot inherits of a loss, if its size is known. No

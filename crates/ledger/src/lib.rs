@@ -75,7 +75,9 @@ pub use rules::{
     Offset, Offsets, Outcome, Parts, Placed, Premises, RemainingKeys, Route, ShardStatus, Spared,
     Staged, Step, Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
 };
-pub use rules::{CROWDED_AT_ONE_IN, CUTS, CheckedWrites, ClusterVersion, LogPosition, WriteSet};
+pub use rules::{
+    CROWDED_AT_ONE_IN, CUTS, CheckedWrites, ClusterVersion, LogPosition, UsedIdentities, WriteSet,
+};
 pub use rules::{CompactParts, Findings, Questions, RowsFound};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{

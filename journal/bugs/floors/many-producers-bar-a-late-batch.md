@@ -10,8 +10,8 @@ broken promise · plain use · P6, P9, D6, D30
 
 **Cause:** crates/ledger/src/rules/used_identities.rs:55. Beyond `MOST_PRODUCERS`, each batch of a further producer raises `unlisted_below` to its own newest time, which is the present. `floor_over` (:98) then doubts every batch below the floor, whoever sends it. The list is never pruned.
 
-**Likely fix:** The same as for promises/sparse-seqs-bar-a-late-batch: keep the identity filter's entries of expired batches, and ask that. At least, doubt only the producers that are not listed (a listed producer's ranges are whole, unless the table was upgraded or restored), and only the times that unlisted batches have had.
+**Fix.** From version 13 on, a full list casts doubt only on the producers that it lacks. None ever leaves it, so the ranges of the others are whole. It costs one more number for each table and floor.
 
-The case was broken in 2 runs of 2 on f9352a16, and holds with `CONTROL=1`.
+A producer beyond the first 65,536 is still refused with `may_repeat_expired`, as is any in a table whose list was full before the upgrade. To tell its new batches from its expired ones takes a record of every producer that the table has ever had, which [has no bound](../promises/sparse-seqs-bar-a-late-batch.md).
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_full_list_doubts_only_the_producers_that_it_lacks` in the ledger. `floors/unlisted-producer-bars-a-late-batch` shows what stays, and is expected to fail.

@@ -109,6 +109,6 @@ pub(crate) use timeline_ids::forgotten;
 pub use timeline_ids::{Appeal, Finding, LogPosition, TimelineHistory, TimelineId};
 pub use tokens::{TokenChange, Tokens};
 pub use transaction::Transaction;
-pub use used_identities::CUTS;
+pub use used_identities::{CUTS, UsedIdentities};
 pub use versions::ClusterVersion;
 pub(crate) use voter_set::{Health, Precautions, are_settled, choose_voters, workers_to_promote};

@@ -10,7 +10,7 @@ use tallyfold_model::{
 
 use super::{
     alter::AlterTable, dependencies::Dependencies, locks::CheckedWrites, offsets::Advance,
-    removals::TestedBy,
+    removals::TestedBy, used_identities::UsedIdentities,
 };
 
 /// Far above any id that the ledger gives, and low enough to make a positive PostgreSQL oid.
@@ -217,6 +217,9 @@ pub enum Step {
     /// Keeps the batches out of a restored table that had expired below a [floor](tallyfold_model::Floor) before
     /// its backup. It needs version 11.
     InheritFloor(TableId, RetentionWatermark),
+    /// Tells a table that is being restored, and has all its batches, which identities its source had used. It
+    /// needs version 13.
+    InheritIdentities(TableId, Box<UsedIdentities>),
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.

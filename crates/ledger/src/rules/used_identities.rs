@@ -44,12 +44,15 @@ struct Seqs {
     /// How many unused seqs the ranges of a producer cover, if any.
     #[serde(default, with = "tallyfold_model::since_v12")]
     unused: RedBlackTreeMapSync<u64, u64>,
+    /// Batches below this may have had any identity of a producer for which the list had no space.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    crowded_out_below: RetentionWatermark,
 }
 
 /// What a batch that is noted tells of the unused seqs among its producer's ranges.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Gaps {
-    /// Versions before 13 do not count them.
+    /// Versions before 13 do not count them, and doubt every producer once the list is full.
     Uncounted,
     /// Its identity may have been used before and given up, so it is not known to fill a gap.
     MayStay,
@@ -65,6 +68,7 @@ impl UsedIdentities {
             return;
         }
         let (producer, seqs) = seqs_of(batch, rows);
+        let past = RetentionWatermark(times.last.saturating_add(1));
         let Seqs { by_producer: listed, unused, .. } = &mut self.all;
         if let Some(ranges) = listed.get_mut(&producer) {
             let filled = if gaps == Gaps::Filled { covered(ranges, &seqs) } else { 0 };
@@ -78,8 +82,10 @@ impl UsedIdentities {
             }
         } else if listed.size() < MOST_PRODUCERS {
             listed.insert_mut(producer, vec![seqs]);
+        } else if gaps == Gaps::Uncounted {
+            self.note_unknown(past);
         } else {
-            self.note_unknown(RetentionWatermark(times.last.saturating_add(1)));
+            self.all.crowded_out_below = self.all.crowded_out_below.max(past);
         }
     }
 
@@ -113,6 +119,15 @@ impl UsedIdentities {
         }
     }
 
+    /// What a table knows that has been restored from this one's backup.
+    pub fn inherited(mut self) -> Self {
+        // A sender is kept from dropping younger rows only at the highest inherited floor, so the others are in doubt.
+        for (_, Seqs { by_producer, unused, .. }) in self.floors.iter_mut().skip(1) {
+            *unused = by_producer.keys().map(|&producer| (producer, 1)).collect();
+        }
+        self
+    }
+
     /// The highest of those watermarks.
     pub fn floor(&self) -> RetentionWatermark {
         self.floors.first().map_or(RetentionWatermark::NONE, |&(floor, _)| floor)
@@ -120,10 +135,13 @@ impl UsedIdentities {
 
     /// The highest floor below which a batch may have lost a row of this time, if it was saved before.
     pub fn floor_over(&self, batch: &BatchId, rows: u32, time: i64) -> Option<RetentionWatermark> {
+        // No producer ever leaves the list, so one that is in it has been so since its first batch.
         let may_have = |earlier: &Seqs| {
+            let (producer, _) = seqs_of(batch, rows);
             earlier.lists(batch, rows)
-                || time < earlier.unlisted_below.0
-                    && !self.new_files.contains(&seqs_of(batch, rows).0)
+                || time < earlier.unlisted_below.0 && !self.new_files.contains(&producer)
+                || time < earlier.crowded_out_below.0
+                    && !earlier.by_producer.contains_key(&producer)
         };
         self.floors_over(time).find(|(_, earlier)| may_have(earlier)).map(|&(floor, _)| floor)
     }
@@ -255,6 +273,15 @@ mod tests {
         }
         used.note_floor(FLOOR);
         assert!((0..39).all(|seq| used.surely_lists(&batch(0, seq), 1, 9)));
+    }
+
+    #[test]
+    fn a_full_list_doubts_only_the_producers_that_it_lacks() {
+        let (mut used, times) = (UsedIdentities::default(), TimeSpan { first: 0, last: 9 });
+        (0..=MOST_PRODUCERS).for_each(|it| used.note(&batch(it, 0), 1, times, Gaps::Filled));
+        used.note_floor(FLOOR);
+        let batches = [batch(7, 0), batch(7, 1), batch(MOST_PRODUCERS, 0)];
+        assert_eq!(batches.map(|it| used.may_have_expired(&it, 1, 9)), [true, false, true]);
     }
 
     #[test]

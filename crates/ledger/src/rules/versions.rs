@@ -203,6 +203,7 @@ impl Step {
         match self {
             Self::MoveRows { .. } | Self::NoteCriterion(..) | Self::TrimExpired(..) => Version::V11,
             Self::NoRetraction { .. } | Self::InheritFloor(..) => Version::V11,
+            Self::InheritIdentities(..) => Version::V13,
             Self::CreatePlainView { security, .. } if !security.is_none() => Version::V12,
             Self::CreateTable(spec) => spec.since(),
             Self::AlterTable(alter) => alter.spec.since(),

@@ -71,6 +71,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::DropPlainView(name) => rights.require_on(Right::Admin, name),
         Step::InheritWatermark { .. }
         | Step::InheritFloor(..)
+        | Step::InheritIdentities(..)
         | Step::CatalogWithin(_)
         | Step::KeepPurged => rights.require(Right::Admin),
         Step::Delete { name, .. }

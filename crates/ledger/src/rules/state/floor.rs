@@ -160,6 +160,23 @@ impl State {
         used.note_floor(floor);
     }
 
+    /// See [`crate::Step::InheritIdentities`]. The source's list has the restored batches too, so it replaces the
+    /// table's own, unless that has a floor which the source never had.
+    pub(super) fn inherit_identities(&mut self, id: TableId, used: UsedIdentities) {
+        if self.definitions.table(id).is_some_and(|table| {
+            table.spec.is_being_restored() && table.watermarks().last_lowered().is_none()
+        }) {
+            *self.used_identities(id) = used.inherited();
+        }
+    }
+
+    /// The identities that a table has used, if any of its batches may have expired, or may expire.
+    pub(crate) fn identities_to_inherit(&self, id: TableId) -> Option<&UsedIdentities> {
+        let (table, used) = (self.definitions.table(id)?, self.extension.used_identities.get(&id)?);
+        let has_expired = RetentionWatermark::NONE < table.watermark.max(used.floor());
+        (has_expired || table.spec.retention.is_some()).then_some(used)
+    }
+
     /// The time below which batches have expired from a table, if its watermark is lower.
     pub(crate) fn floor(&self, table: TableId) -> Option<RetentionWatermark> {
         let floor = self.extension.used_identities.get(&table)?.floor();

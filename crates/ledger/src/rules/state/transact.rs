@@ -286,6 +286,7 @@ impl State {
                         self.inherit_floor(id, floor);
                     }
                 }
+                Step::InheritIdentities(id, used) => self.inherit_identities(id, *used),
                 Step::DropPlainView(name) => {
                     if self.definitions.catalog_mut(at).plain_views.remove(&name).is_none() {
                         return Err(conflict(format!("dropped the view {name:?}")));

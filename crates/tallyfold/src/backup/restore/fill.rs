@@ -113,6 +113,13 @@ impl Restore {
                 };
                 self.admin.post("/v1/restore/table", &state).await?;
             }
+            // These go after the watermarks, each of which leaves every earlier identity in doubt.
+            if let Some(used) =
+                table.used_identities.clone().filter(|_| self.takes_identities.get())
+            {
+                self.declare(RestoredDeclaration::Identities(self.temporary_name(table), used))
+                    .await?;
+            }
         }
         Ok(())
     }

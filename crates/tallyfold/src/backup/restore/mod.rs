@@ -90,6 +90,7 @@ pub async fn run(args: Args) -> Result<()> {
     let backup = hold::take(&source, &present, backup, wanted, chosen).await?;
     let restore = Restore::new(admin, location.clone(), source, backup.clone(), &present, jobs);
     restore.workers.set(if Some(Version::V12) <= active_version { workers } else { 0 });
+    restore.takes_identities.set(Some(Version::V13) <= active_version);
     let outcome = tokio::select! {
         outcome = restore.run(present) => outcome,
         never = hold::keep_renewing(&restore.source, cluster, &backup) => never,
@@ -119,6 +120,8 @@ pub(super) struct Restore {
     pub source: Arc<Destination>,
     /// How many workers read the files of keyed tables. Without any, this process does.
     pub workers: Cell<usize>,
+    /// Whether the cluster takes the identities that a table has used, as it does from version 13 on.
+    pub takes_identities: Cell<bool>,
     pub manifest: Manifest,
     /// See [`Manifest::regions_in`].
     pub regions: BTreeMap<PartitionId, String>,
@@ -180,6 +183,7 @@ impl Restore {
             location,
             source: source.into(),
             workers: Cell::new(0),
+            takes_identities: Cell::new(false),
             regions: manifest.regions_in(present),
             marker,
             is_unfinished: Cell::new(false),
