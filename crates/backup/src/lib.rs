@@ -50,6 +50,7 @@ mod part_file;
 mod permissions;
 mod restore;
 mod touches;
+mod unfill;
 mod worker;
 
 pub use batch::Batch;

@@ -2,12 +2,12 @@
 //!
 //! Each batch's rows follow those of the one before, in the order in which they were sent.
 
-use std::{num::NonZeroUsize, ops::Range, sync::Arc, vec};
+use std::{num::NonZeroUsize, ops::Range, vec};
 
 use arrow::{
-    array::{AsArray, Int32Array, RecordBatch, new_null_array},
-    compute::{concat_batches, max},
-    datatypes::{Int32Type, Schema, SchemaRef},
+    array::{AsArray, RecordBatch},
+    compute::concat_batches,
+    datatypes::{Schema, SchemaRef},
 };
 use bytes::Bytes;
 use parquet::{
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_ingest::Original;
 use tallyfold_model::{BatchId, Code, Error, Part, Result, TableSpec};
 
-use crate::{PartName, Position};
+use crate::{PartName, Position, unfill::Unfill};
 
 const BATCHES_KEY: &str = "tallyfold.batches";
 const GENERATION_KEY: &str = "tallyfold.generation";
@@ -55,35 +55,9 @@ pub struct BatchRecord {
     /// up, such as a dropped column. The manifest keeps the identities of those that had lost rows before.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_all_rows: bool,
-    /// Given in the footer if fills have made it very large. Its rows are read without their values.
+    /// Given in the footer if it is large with its fills. Its rows are read without their values.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unfill: Option<Unfill>,
-}
-
-/// Takes the values of constant fills out of a batch again. The restored table has the same fills.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Unfill {
-    /// The positions of the columns that become NULL.
-    columns: Vec<usize>,
-    stamp_column: usize,
-    stamp: i32,
-}
-
-impl Unfill {
-    /// That for some stored rows. A stamp covers a table's first columns, so only the last fills can be left out.
-    pub(crate) fn of<'a>(
-        table: &TableSpec,
-        stored: impl Iterator<Item = &'a RecordBatch>,
-    ) -> Option<Self> {
-        let stamp_column = table.stamp_column()?;
-        let stamps =
-            stored.filter_map(|it| max(it.column(stamp_column).as_primitive::<Int32Type>()));
-        let written = stamps.max().unwrap_or(0) as usize;
-        let shown = table.fills().rev().filter(|&(at, _)| !table.rules(at).is_dropped);
-        let constant = shown.take_while(|&(at, fill)| written <= at && fill.is_constant());
-        let columns = Vec::from_iter(constant.map(|(at, _)| at));
-        Some(Self { stamp: *columns.last()? as i32, stamp_column, columns })
-    }
 }
 
 /// Makes a part's file in memory.
@@ -202,8 +176,8 @@ impl PartReader {
             }
         }
         self.records = own.into_iter();
-        if self.stream.is_some() && self.rows_taken > 0 {
-            self.stream = Some(RowStream::new(self.rest().with_batch_size(ROWS_READ_AT_ONCE))?);
+        if self.rows_taken > 0 {
+            self.restart_stream()?;
         }
         Ok(self)
     }
@@ -228,33 +202,38 @@ impl PartReader {
         if self.rows_taken == 0 { all } else { all.with_offset(self.rows_taken) }
     }
 
+    /// Has the stream, if there is one, go on from the rows that have been taken.
+    fn restart_stream(&mut self) -> Result<()> {
+        if self.stream.is_some() {
+            self.stream = Some(RowStream::new(self.rest().with_batch_size(ROWS_READ_AT_ONCE))?);
+        }
+        Ok(())
+    }
+
     fn take_rows(&mut self, count: usize, unfill: Option<Unfill>) -> Result<RecordBatch> {
-        let rows = match (&mut self.stream, unfill) {
-            (Some(stream), _) => stream.take(count),
-            (None, Some(unfill)) if count > 0 => self.unfilled_rows(count, &unfill),
-            (None, _) => RowStream::new(self.rest().with_batch_size(count.max(1)))?.take(count),
+        let unfill = unfill.filter(|_| count > 0);
+        let rows = match (&mut self.stream, &unfill) {
+            (_, Some(unfill)) => self.unfilled_rows(count, unfill),
+            (Some(stream), None) => stream.take(count),
+            (None, None) => RowStream::new(self.rest().with_batch_size(count.max(1)))?.take(count),
         };
         self.rows_taken += count;
+        if unfill.is_some() {
+            self.restart_stream()?;
+        }
         rows
     }
 
-    /// The next rows, of which the filled columns are never decoded.
+    /// The next rows, without decoding the values that the restored table computes.
     fn unfilled_rows(&self, count: usize, unfill: &Unfill) -> Result<RecordBatch> {
         let fields = self.schema().fields();
-        let kept = (0..fields.len()).filter(|at| !unfill.columns.contains(at));
-        let mask = ProjectionMask::roots(self.metadata.parquet_schema(), kept);
+        let wanted = (0..fields.len()).filter(|&at| unfill.reads(at));
+        let mask = ProjectionMask::roots(self.metadata.parquet_schema(), wanted);
         let reader = self.rest().with_projection(mask).with_batch_size(count).build();
         let read = reader.map_err(unreadable)?.next().transpose().map_err(unreadable)?;
         let read = read.filter(|it| it.num_rows() == count);
-        let mut columns = read.ok_or_else(|| unreadable("it has too few rows"))?.columns().to_vec();
-        for (at, field) in fields.iter().enumerate() {
-            if unfill.columns.contains(&at) {
-                columns.insert(at, new_null_array(field.data_type(), count));
-            } else if at == unfill.stamp_column {
-                columns[at] = Arc::new(Int32Array::from_value(unfill.stamp, count));
-            }
-        }
-        RecordBatch::try_new(Schema::new(fields.clone()).into(), columns).map_err(unreadable)
+        let read = read.ok_or_else(|| unreadable("it has too few rows"))?;
+        unfill.applied(&read, Schema::new(fields.clone())).map_err(unreadable)
     }
 }
 
@@ -299,7 +278,9 @@ fn unreadable(why: impl std::fmt::Display) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{ArrayRef, StringArray};
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Int32Array, StringArray};
 
     use super::*;
 
@@ -309,10 +290,10 @@ mod tests {
     }
 
     fn file_of(batches: &[RecordBatch]) -> Bytes {
-        file_with(batches, None)
+        file_with(batches, |_| None)
     }
 
-    fn file_with(batches: &[RecordBatch], unfill: Option<Unfill>) -> Bytes {
+    fn file_with(batches: &[RecordBatch], unfill: impl Fn(u64) -> Option<Unfill>) -> Bytes {
         let mut writer = PartWriter::new(batches[0].schema()).unwrap();
         for (seq, rows) in (0..).zip(batches) {
             let batch = BatchId { producer: "p".into(), seq };
@@ -323,7 +304,7 @@ mod tests {
                 rows: rows.num_rows(),
                 original: None,
                 within: None,
-                unfill: unfill.clone(),
+                unfill: unfill(seq),
             };
             writer.write(rows).unwrap();
             writer.end_batch(record);
@@ -367,11 +348,18 @@ mod tests {
             let columns = [("k", keys, true), ("note", notes, true), ("stamp", stamps, true)];
             RecordBatch::try_from_iter_with_nullable(columns).unwrap()
         };
-        let batches = [0..9000, 9000..9005];
-        let unfill = Unfill { columns: vec![1], stamp_column: 2, stamp: 1 };
-        let file = file_with(&batches.clone().map(|it| rows(it, Some("long"), 2)), Some(unfill));
-        let read = PartReader::streaming_within(file, 0).unwrap().map(|it| it.unwrap().1);
-        assert!(read.eq(batches.map(|it| rows(it, None, 1))));
+        let batches = [0..9000, 9000..9005, 9005..20_000, 20_000..20_007, 20_007..20_010];
+        let unfill = r#"{"columns": [1], "stamp_column": 2, "stamp": 1}"#;
+        let unfill = |seq| (seq % 2 == 0).then(|| serde_json::from_str(unfill).unwrap());
+        let file = file_with(&batches.clone().map(|it| rows(it, Some("long"), 2)), unfill);
+        let due = |(seq, keys)| match unfill(seq) {
+            Some(_) => rows(keys, None, 1),
+            None => rows(keys, Some("long"), 2),
+        };
+        for most_text_bytes in [0, MOST_TEXT_BYTES] {
+            let read = PartReader::streaming_within(file.clone(), most_text_bytes).unwrap();
+            assert!(read.map(|it| it.unwrap().1).eq((0..).zip(batches.clone()).map(due)));
+        }
     }
 
     #[test]

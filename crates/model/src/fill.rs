@@ -48,13 +48,6 @@ pub struct Fill {
     pub is_since_v13: bool,
 }
 
-impl Fill {
-    /// Whether it is sure to read no column, as the default of an added one does.
-    pub fn is_constant(&self) -> bool {
-        !self.value.contains("\"#")
-    }
-}
-
 /// What becomes of a row on which a fill fails. `ALTER TABLE` has proved that no row which counts is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Misfit {

@@ -14,6 +14,6 @@ That backup could then not be restored, since no node takes a batch of 1.5 GB. S
 
 The fingerprint of a filled batch is now that of its slices, so the first backup after the upgrade may write such parts once more. The main job has no fills.
 
-**Still open.** A stamp covers a table's first columns, and a backup blanks the column that a new type was computed from. So a long default that came before a change of type, or a `USING` that makes long texts, is restored whole, and a batch past the restore's limit is refused. `edits/long-default-before-a-new-type-stops-a-restore` shows it.
+[A later fix](short-default-stops-a-restore.md) extends that to shorter defaults, and to those that came before a change of type.
 
 **Test.** The case, `edits/long-default-stops-a-restore`, `slices::tests::rows_come_once_and_in_small_slices_however_much_they_grow` and `part_file::tests::the_fills_of_a_very_large_batch_are_left_to_the_restored_table`.

@@ -10,7 +10,9 @@ use tallyfold_model::{self as model, Result};
 use super::{ListedBatch, Remains, WritePart, rows::Rows};
 use crate::{
     BatchRecord, Part, PartName, Position,
-    part_file::{MOST_TEXT_BYTES, PartWriter, Unfill},
+    batch::bytes_of,
+    part_file::{MOST_TEXT_BYTES, PartWriter},
+    unfill::MOST_FILLED_BYTES,
 };
 
 /// The files of a part while they are made.
@@ -35,13 +37,16 @@ impl Files {
     /// Adds the next batch.
     pub fn add(&mut self, task: &WritePart, rows: &Rows) -> Result<()> {
         let ListedBatch { entry, original } = &task.batches[self.remains.len()];
-        let text_bytes_before = self.text_bytes();
-        let mut writers = [&mut self.counting, &mut self.superseded];
-        let write = |nth: usize, slice: &RecordBatch| writers[nth].write(slice);
+        let (writers, mut bytes) = ([&mut self.counting, &mut self.superseded], 0);
+        let write = |nth: usize, slice: &RecordBatch| {
+            bytes += bytes_of(slice);
+            writers[nth].write(slice)
+        };
         self.remains.push(task.remains(self.remains.len(), rows, write)?);
-        let is_swollen = self.text_bytes() - text_bytes_before > MOST_TEXT_BYTES;
-        let unfill = rows.unfilled.as_ref().filter(|_| is_swollen);
-        let unfill = unfill.and_then(|it| Unfill::of(&it.spec, rows.all().map(|it| &it.rows)));
+        // A restore puts the parts of a batch together again, so the size of the whole counts.
+        let batch_rows = entry.part.as_ref().map_or(rows.count(), |it| it.batch_rows as usize);
+        let is_large = bytes.saturating_mul(batch_rows) > MOST_FILLED_BYTES * rows.count();
+        let unfill = if is_large { rows.unfill()? } else { None };
         // A batch outlasts its rows if a statement has rewritten them, or a restore has kept its identity.
         let ends_with_its_rows = entry.zone_map.times.map(|it| it.last) == task.last_time(rows);
         let has_all_rows = !original.is_removed() && rows.count() == entry.rows as usize;

@@ -11,6 +11,7 @@ use tallyfold_model::{Error, Misfit, Result, Snapshot, TableSpec};
 use tallyfold_store::{BatchCopy, ShardReader};
 
 use super::ListedBatch;
+use crate::unfill::Unfill;
 
 /// The rows that a snapshot has of one batch.
 pub(super) struct Rows {
@@ -31,6 +32,17 @@ impl Rows {
         let filled =
             |columns: Arc<Columns>| Slices::new(some.rows.clone(), move |it| columns.filled(it));
         whole.into_iter().chain(self.unfilled.clone().map(filled).into_iter().flatten())
+    }
+
+    /// What a restore can leave out of them.
+    pub fn unfill(&self) -> Result<Option<Unfill>> {
+        let Some(columns) = &self.unfilled else { return Ok(None) };
+        let filled = self.all().flat_map(|some| {
+            let columns = columns.clone();
+            Slices::new(some.rows.clone(), move |it| columns.with_fills(it))
+        });
+        let stored = self.all().map(|it| &it.rows);
+        Unfill::of(&columns.spec, &columns.blanks().collect(), stored, filled)
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Placed> {
@@ -64,8 +76,12 @@ impl Columns {
         RecordBatch::try_new(self.schema.clone(), columns).map_err(|_| Error::met_a_bug())
     }
 
+    fn with_fills(&self, stored: &RecordBatch) -> Result<RecordBatch> {
+        (self.fills.0)(&self.spec, stored, Misfit::IsNull)
+    }
+
     fn filled(&self, stored: &RecordBatch) -> Result<RecordBatch> {
-        let mut columns = (self.fills.0)(&self.spec, stored, Misfit::IsNull)?.columns().to_vec();
+        let mut columns = self.with_fills(stored)?.columns().to_vec();
         self.spec.stamp(&mut columns);
         self.blanked(columns)
     }
