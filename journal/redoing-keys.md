@@ -15,7 +15,7 @@ A check that outlasts a second gives the lock up, and the next may take twice as
 
 ## What is redone
 
-The statement is planned again with its target bound to the touched rows. Every other table, and any other mention of the target, stays at the first snapshot. That is PostgreSQL's rule under `READ COMMITTED`.
+The statement is planned again with its target bound to the touched rows. Every other table, and any other mention of the target, stays at the first snapshot. That is PostgreSQL's rule under `READ COMMITTED`. It [lost updates](bugs/record/redone-update-reads-its-own-stale-table.md), so a statement with a second mention of its target now begins again.
 
 | option | why not |
 | --- | --- |

@@ -1,9 +1,9 @@
 //! How a large `UPDATE`, `MERGE` or upsert that commits by itself keeps up with those who change its keys.
 //!
 //! To begin again would take as long again, and meet new changes. So before its commit the statement runs
-//! once more on just the keys that have been [touched](super::touched), with the rows that those have now. All else
-//! that it reads stays at its first snapshot, as under PostgreSQL's `READ COMMITTED`. Each such round is
-//! shorter than the one before, and only the last needs the lock.
+//! once more on just the keys that have been [touched](super::touched), with the rows that those have now. Other
+//! tables stay at its first snapshot, as under PostgreSQL's `READ COMMITTED`, but one that reads its own table twice
+//! begins again. Each such round is shorter than the one before, and only the last needs the lock.
 //!
 //! The row that was staged for a touched key is *stale*. If the statement gives the key another row, that comes
 //! in a later batch and supersedes it. Otherwise the stale row's batch is staged again without it.
@@ -138,14 +138,17 @@ impl<'a> Redo<'a> {
             // Only the whole source could tell which of its rows have lost their match.
             let inserts = self.lone.write.parts.iter().any(|it| it.verb == Verb::Insert);
             if inserts && self.lone.proposals.is_none() && rows.num_rows() < listed.count() {
-                return Err(self.overtaken());
+                return Err(overtaken(&self.lone.table));
             }
             aside(true, self.run_on(writes, &keys, &rows, false)).await?;
         }
         if self.has_redone() {
             self.request.reads.lock().note_covered(span.through);
         }
-        self.told.is_none_or(|it| it == self.count).then_some(()).ok_or_else(|| self.overtaken())
+        self.told
+            .is_none_or(|it| it == self.count)
+            .then_some(())
+            .ok_or_else(|| overtaken(&self.lone.table))
     }
 
     /// Gives the statement's answer the count and the rows that have been committed. Says if it had to.
@@ -190,7 +193,9 @@ impl<'a> Redo<'a> {
         let mut anew = Writes::default();
         let returned =
             self.write(&mut anew, &hashes, &rows).await.map_err(|error| match error.code {
-                Code::BadSql | Code::Disk | Code::Expired | Code::TooLarge => self.overtaken(),
+                Code::BadSql | Code::Disk | Code::Expired | Code::TooLarge => {
+                    overtaken(&self.lone.table)
+                }
                 _ => error,
             })?;
         self.returned.push(returned);
@@ -224,25 +229,19 @@ impl<'a> Redo<'a> {
     ) -> Result<HeldRows> {
         let (front, table) = (self.front, &self.lone.table);
         if front.gateway.committed_table(table.id)?.spec.columns != table.spec.columns {
-            return Err(self.overtaken());
+            return Err(overtaken(&self.lone.table));
         }
         if let Some(proposals) = &self.lone.proposals {
             let LoneWrite { write, binding, .. } = self.lone;
-            // The first run has not run the query of `DO UPDATE` if no key was taken, so only this one may find
-            // that it reads the table.
-            let mut again = Proposals::default();
             let mut writer = Writer::new(front, writes, table, Some(write), binding, &self.request);
-            writer.proposals = Some(&mut again);
+            writer.is_redo = true;
             let mut held = proposals.of(front, self.key, keys).await?;
             if let Some(own) = held.take()? {
                 let (hashes, taken) = (key_hashes(self.key, &own)?, std::slice::from_ref(rows));
                 let proposed = writer.propose(self.key, (own, hashes), taken, self.first_read())?;
                 let inserting = writer.insert_keys(self.key, proposed, &write.on_conflict);
-                let written = Box::pin(inserting).await;
-                if writer.proposals.as_ref().is_some_and(|it| !it.are_whole()) {
-                    return Err(self.overtaken());
-                }
-                writer.note_written(written?.columns()).await?;
+                let written = Box::pin(inserting).await?;
+                writer.note_written(written.columns()).await?;
             }
             return Ok(writer.returned);
         }
@@ -254,7 +253,8 @@ impl<'a> Redo<'a> {
             return Err(Error::met_a_bug());
         };
         write.parts.retain(|it| it.verb == Verb::Update);
-        let writer = Writer::new(front, writes, table, Some(&write), &binding, &self.request);
+        let mut writer = Writer::new(front, writes, table, Some(&write), &binding, &self.request);
+        writer.is_redo = true;
         Box::pin(writer.run(&write, &mut answer)).await
     }
 
@@ -317,9 +317,9 @@ impl<'a> Redo<'a> {
     fn fresh(&self, rows: &RecordBatch, hashes: &[u128], run: usize) -> Result<RecordBatch> {
         rows_where(rows, |row| self.last_runs.get(&hashes[row]).is_none_or(|&last| last <= run))
     }
+}
 
-    /// After this, the statement begins again.
-    fn overtaken(&self) -> Error {
-        conflict(format!("written to the same keys of {:?}", self.lone.table.spec.name))
-    }
+/// After this, the statement begins again.
+pub(super) fn overtaken(table: &Table) -> Error {
+    conflict(format!("written to the same keys of {:?}", table.spec.name))
 }

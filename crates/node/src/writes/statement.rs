@@ -25,6 +25,7 @@ use super::{
     key_states::KeyStates,
     origins::Trace,
     proposals::Proposals,
+    redo::overtaken,
 };
 use crate::{Front, ask::before};
 
@@ -59,6 +60,8 @@ pub(super) struct Writer<'a> {
     pub trace: Trace,
     /// Where an `INSERT` that may be redone keeps its rows.
     pub proposals: Option<&'a mut Proposals>,
+    /// Whether it works on single keys of a statement that has run before.
+    pub is_redo: bool,
     count: u64,
     /// What its `RETURNING` reads.
     pub returned: HeldRows,
@@ -95,6 +98,7 @@ impl<'a> Writer<'a> {
             has_checked_keys: false,
             trace: Trace::default(),
             proposals: None,
+            is_redo: false,
             count: 0,
             returned,
         }
@@ -330,6 +334,9 @@ impl<'a> Writer<'a> {
         let answer = self.binding.read(&self.request, select, overlay).await?;
         // To redo a key with a value that was made from its former row would lose the rival's write.
         if answer.tables.iter().any(|it| it.id == self.table.id) {
+            if self.is_redo {
+                return Err(overtaken(self.table));
+            }
             self.proposals.iter().for_each(|it| it.abandon());
         }
         Ok(answer)

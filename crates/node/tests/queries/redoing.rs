@@ -24,7 +24,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_stale_row_with_a_higher_version_does_not_count", || higher_version().boxed_local()),
     ("only_a_lone_statement_with_an_untold_count_is_redone", || not_redone().boxed_local()),
     ("a_redone_upsert_follows_a_plain_model", || upserts().boxed_local()),
-    ("an_upsert_that_reads_its_table_is_not_redone", || reading_upsert().boxed_local()),
+    ("a_write_that_rereads_its_table_is_not_redone", || rereading().boxed_local()),
 ];
 
 const SETUP: Setup = Setup { name: "redoing", nodes: 6, sites: 3, tune: |_| {} };
@@ -114,6 +114,7 @@ async fn beside_corrections() -> Result<()> {
 /// The same rivals come between a statement and its commit in one table, and before the statement in another.
 async fn like_a_later_run() -> Result<()> {
     let cluster = Cluster::start(&SETUP).await;
+    create(&cluster, "other", "").await?;
     let source =
         format!("(SELECT k, TIMESTAMP '{TIME}' AS ts FROM generate_series(0, {KEYS} + 5) g (k))");
     let merge = format!(
@@ -124,7 +125,7 @@ async fn like_a_later_run() -> Result<()> {
     let statements = [
         "UPDATE # SET v = v + 100 WHERE is_estimate RETURNING k, v".to_owned(),
         "UPDATE # SET v = -v, version = CASE v WHEN 1 THEN 99 ELSE version END WHERE is_estimate RETURNING k, v * 2".into(),
-        "UPDATE # t SET v = v + (SELECT v FROM # WHERE k = 100) WHERE is_estimate RETURNING k, v".into(),
+        "UPDATE # t SET v = v + (SELECT v FROM other WHERE k = 100) WHERE is_estimate RETURNING k, v".into(),
         format!("UPDATE # t SET v = v + s.k FROM {source} s WHERE s.k = t.k AND is_estimate RETURNING t.k, s.k + v"),
         format!("{merge} RETURNING t.k, v"),
         format!("{merge} WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.ts, 0, true, 9) RETURNING t.k, v"),
@@ -275,7 +276,7 @@ async fn upserts() -> Result<()> {
     Ok(())
 }
 
-async fn reading_upsert() -> Result<()> {
+async fn rereading() -> Result<()> {
     let cluster = Cluster::start(&SETUP).await;
     create(&cluster, "t", "").await?;
     cluster.ask("CREATE VIEW seen AS SELECT * FROM t", None).await?;
@@ -286,6 +287,16 @@ async fn reading_upsert() -> Result<()> {
         save(&cluster, "t", seq, [(2, 20 * seq, true, 1)]).await?;
         let error = commit(&cluster, writes, None).await.err().map(|it| it.code);
         ensure!(error == Some(Code::SerializationFailure), "{source}: {error:?}");
+    }
+    for (seq, sql) in (5..).zip([
+        "UPDATE t SET v = old.v + 1 FROM seen old WHERE old.k = t.k",
+        "UPDATE t SET v = 1 WHERE k IN (SELECT k FROM t WHERE v < 600)",
+        "MERGE INTO t USING seen s ON t.k = s.k AND t.ts = s.ts WHEN MATCHED THEN UPDATE SET v = s.v + 1",
+    ]) {
+        let writes = begin(&cluster, sql).await?;
+        save(&cluster, "t", seq, [(2, 100 * seq, true, 1)]).await?;
+        let error = commit(&cluster, writes, None).await.err().map(|it| it.code);
+        ensure!(error == Some(Code::SerializationFailure), "{sql}: {error:?}");
     }
     // No key is taken at first, so only a redo runs the subquery.
     let sql = format!(
