@@ -168,7 +168,7 @@ pub struct Listing {
     deadline: Instant,
     outcome: Option<Result<()>>,
     line: StatementLine,
-    _of_token: Option<Place>,
+    of_token: Option<Place>,
 }
 
 impl Viewer {
@@ -249,19 +249,13 @@ impl Activity {
         self.0.statements.lock().insert(statement.number, statement.clone());
         let deadline = request.deadline();
         let line = request.line.insert(StatementLine::default()).clone();
-        Listing {
-            activity: self.clone(),
-            statement,
-            deadline,
-            outcome: None,
-            line,
-            _of_token: None,
-        }
+        Listing { activity: self.clone(), statement, deadline, outcome: None, line, of_token: None }
     }
 
     /// Waits until a token that may run only so many statements at once has fewer.
     pub(crate) async fn place_of_token(&self, request: &QueryRequest) -> Result<Option<Place>> {
-        let Some(most) = request.rights.limits().max_concurrent else { return Ok(None) };
+        let most = request.rights.limits().max_concurrent.filter(|_| !request.has_place);
+        let Some(most) = most else { return Ok(None) };
         let portion = self.0.of_tokens.portion(request.token, most.get() as usize);
         let message = || format!("this token may run {most} statements at once at a gateway");
         let place = timeout(LONGEST_WAIT_FOR_OWN.min(request.timeout), portion.enter()).await;
@@ -372,13 +366,14 @@ impl Listing {
         &self.statement.stop
     }
 
-    /// Keeps its token's place for as long as it is listed.
+    /// Keeps its token's place until it ends.
     pub fn hold(&mut self, of_token: Option<Place>) {
-        self._of_token = of_token;
+        self.of_token = of_token;
     }
 
-    /// Says how it has ended.
+    /// Says how it has ended, and frees its token's place.
     pub fn end(&mut self, error: Option<&Error>) {
+        self.of_token = None;
         self.outcome.get_or_insert_with(|| error.cloned().map_or(Ok(()), Err));
     }
 }

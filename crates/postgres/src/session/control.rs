@@ -206,7 +206,8 @@ impl Session {
         if let Some(write) = &own_write {
             let started = Instant::now().checked_sub(write.elapsed);
             let QueryRequest { rights, session, .. } = request;
-            request = QueryRequest { rights, session, started, ..write.request.clone() };
+            let has_place = write.has_rows;
+            request = QueryRequest { rights, session, started, has_place, ..write.request.clone() };
         }
         // Another try might return other rows than those which the client has been given.
         let may_repeat = |write: &Write| is_lone && (count == Count::Untold || !write.has_rows);

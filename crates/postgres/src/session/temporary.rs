@@ -21,12 +21,12 @@ impl Session {
         link: &mut Link,
         words: &[&str],
     ) -> Result<()> {
+        let names_it = |word: &&str| ["temp", "temporary", OWN_TEMPORARY].contains(word);
+        let lists_it = |path: SearchPath| path.schemas.iter().any(|it| it == OWN_TEMPORARY);
         match words {
             ["create", rest @ ..]
-                if rest
-                    .iter()
-                    .take(8)
-                    .any(|it| ["temp", "temporary", OWN_TEMPORARY].contains(it)) =>
+                if rest.iter().take(8).any(names_it)
+                    || self.settings.search_path().is_some_and(lists_it) =>
             {
                 self.temporary_schema = Some(self.door.front.temporary_schema(self.pid));
             }
@@ -71,6 +71,7 @@ impl Session {
                 as_of: None,
                 as_of_micros: None,
                 is_read_only: false,
+                has_place: true,
                 ..self.request(link, &sql).await?
             };
             self.answer(link, request, &sql).await?;

@@ -47,6 +47,8 @@ pub struct QueryRequest {
     pub insists_on_waiting: bool,
     /// Whether it is a [part](Self::part) of another statement.
     pub is_part: bool,
+    /// Whether it runs for a statement that may still hold one of its token's places, and so must not await another.
+    pub has_place: bool,
     /// How long the client will wait, for the last row as for the first.
     pub timeout: Duration,
     /// When that time began to run, for all its queries, its commit and its retries. Without this, each
@@ -189,6 +191,7 @@ impl QueryRequest {
             on_unreachable: OnUnreachable::Wait,
             insists_on_waiting: false,
             is_part: false,
+            has_place: false,
             timeout: Duration::from_secs(30),
             started: None,
             cache: true,
