@@ -277,7 +277,8 @@ impl Manifest {
             let has_all_versions = table.parts.iter().any(|part| part.file.has_all_versions);
             let least =
                 if has_keyed_floor || has_all_versions { Version::V12 } else { Version::V11 };
-            table.spec.since().max(least)
+            let has_new_forms = table.states_of.as_ref().is_some_and(|it| it.is_since_v13);
+            if has_new_forms { Version::V13 } else { table.spec.since().max(least) }
         };
         self.tables.iter().map(since).fold(Version::V11, Version::max)
     }

@@ -53,6 +53,9 @@ pub struct StateSource {
     pub retention: Option<Duration>,
     /// Whether the view has been dropped. Rows are still folded, so that it can be brought back whole.
     pub is_dropped: bool,
+    /// Whether its query has a form that version 12 typed otherwise, and means that as version 13 types it.
+    #[serde(default, with = "crate::since_v12", skip_serializing_if = "std::ops::Not::not")]
+    pub is_since_v13: bool,
 }
 
 /// A change to a view with a state table. The ledger's log stores these by position.

@@ -239,11 +239,18 @@ impl Planner {
     }
 
     /// What each partition keeps ready for a view.
-    pub fn view_fragment(&self, view: &View, table: &Table) -> Result<Fragment> {
+    pub fn view_fragment(
+        &self,
+        view: &View,
+        table: &Table,
+        states: Option<&Table>,
+    ) -> Result<Fragment> {
         let catalog =
             Catalog { tables: [(table.id, Arc::new(table.clone()))].into(), ..Catalog::default() };
         guarded(&view.select, || {
-            ddl::view_fragment(typed(syntax::parse_query(&view.select)?, &catalog, None)?)
+            let query =
+                state_tables::parse_view(&view.select, states.and_then(Table::state_source))?;
+            ddl::view_fragment(typed(query, &catalog, None)?)
         })
     }
 

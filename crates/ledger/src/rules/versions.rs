@@ -212,7 +212,13 @@ impl Step {
             }
             Self::ChangeView(
                 ViewChange::Create { source, .. } | ViewChange::Attach { source, .. },
-            ) => source.first_spec.since(),
+            ) => {
+                if source.is_since_v13 {
+                    Version::V13
+                } else {
+                    source.first_spec.since()
+                }
+            }
             Self::DropTable { .. }
             | Self::CreateView { .. }
             | Self::DropView { .. }

@@ -22,7 +22,9 @@ use datafusion::{
         sqlparser::ast,
     },
 };
-use tallyfold_model::{Catalog, Code, Declared, Error, PUBLIC, PlainView, time::SessionZone};
+use tallyfold_model::{
+    Catalog, Code, Declared, Error, PUBLIC, PlainView, StateSource, time::SessionZone,
+};
 
 pub use self::sources::table_of;
 pub(crate) use self::{
@@ -153,13 +155,13 @@ impl<'a> Names<'a> {
         Some(schema.fields().iter().map(|field| field.name().clone()).collect())
     }
 
-    pub(crate) fn view(&self, select: &str) -> Result<Source> {
-        let query = syntax::parse_query(select)?;
+    pub(crate) fn view(&self, select: &str, states: Option<&StateSource>) -> Result<Source> {
+        let query = state_tables::parse_view(select, states)?;
         let was_stored = self.is_stored.replace(true);
         let plan = self.within(Text::View, || self.plan(query));
         self.is_stored.set(was_stored);
         match (plan, self.catalog_of_views) {
-            (Err(_), Some(catalog)) => Names::new(catalog, None, self.clock).view(select),
+            (Err(_), Some(catalog)) => Names::new(catalog, None, self.clock).view(select, states),
             (plan, _) => Ok(Arc::new(Expanded(plan?))),
         }
     }
@@ -196,11 +198,11 @@ impl<'a> Names<'a> {
     /// A view's text, which may name what its reader may not.
     fn barrier(&self, select: &str) -> Result<Source> {
         let source = match self.catalog_of_views.unwrap_or(self.catalog).behind_barrier() {
-            None => self.view(select)?,
+            None => self.view(select, None)?,
             Some(whole) => {
                 let inner =
                     Names::of_view(&whole, self.clock).materialized_if(self.is_for_all_users);
-                let source = inner.within(self.text.get(), || inner.view(select))?;
+                let source = inner.within(self.text.get(), || inner.view(select, None))?;
                 self.evaluated.borrow_mut().extend(inner.evaluated.take());
                 self.relations.borrow_mut().extend(inner.relations.take());
                 self.has_bare_table.update(|it| it || inner.has_bare_table.get());
@@ -221,7 +223,7 @@ impl<'a> Names<'a> {
         }
         self.plain_views.borrow_mut().insert(key.clone(), None);
         let source =
-            if view.security.is_barrier { self.barrier(select) } else { self.view(select) };
+            if view.security.is_barrier { self.barrier(select) } else { self.view(select, None) };
         let mut plain_views = self.plain_views.borrow_mut();
         match &source {
             Ok(source) => plain_views.insert(key, Some(source.clone())),
@@ -265,10 +267,9 @@ impl ContextProvider for Names<'_> {
         }
         if let Some(view) = self.catalog.view(&relation) {
             let had_bare_table = self.has_bare_table.get();
-            let mut source = self.view(&view.select)?;
-            if let Some((states, plan)) =
-                self.catalog.states_of(view).zip(source.get_logical_plan())
-            {
+            let states = self.catalog.states_of(view);
+            let mut source = self.view(&view.select, states.and_then(|it| it.state_source()))?;
+            if let Some((states, plan)) = states.zip(source.get_logical_plan()) {
                 self.has_bare_table.set(had_bare_table);
                 source = Arc::new(Expanded(state_tables::marked(plan.into_owned(), states)?));
             }

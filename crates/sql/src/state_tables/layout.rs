@@ -18,7 +18,7 @@ use tallyfold_model::{
 };
 use tallyfold_summary::Kind;
 
-use super::groups::Groups;
+use super::{groups::Groups, parse_view};
 use crate::{
     Fragment, Measure, Shape, Statistic,
     cut::{inline, position},
@@ -26,7 +26,7 @@ use crate::{
     error::{carry, unsupported},
     names::Names,
     scalar,
-    syntax::{self, shown_name},
+    syntax::shown_name,
     type_name, typing,
 };
 
@@ -62,7 +62,8 @@ impl Layout {
         let former = former_table(source, table);
         let catalog =
             Catalog { tables: [(table.id, Arc::new(former.clone()))].into(), ..Catalog::default() };
-        let plan = Names::new(&catalog, None, None).plan(syntax::parse_query(&source.select)?)?;
+        let plan =
+            Names::new(&catalog, None, None).plan(parse_view(&source.select, Some(source))?)?;
         let (plan, sql_types) = typing::typed_with_kinds(plan, None)?;
         let mut fragment = ddl::view_fragment(plan.clone())?;
         let Shape::Groups { keys, .. } = &fragment.shape else { unreachable!("a view has groups") };

@@ -22,8 +22,11 @@ use datafusion::{
     common::TableReference,
     error::Result,
     logical_expr::{LogicalPlan, SubqueryAlias},
+    sql::sqlparser::ast::Query,
 };
-use tallyfold_model::{Catalog, Table, TableId};
+use tallyfold_model::{Catalog, StateSource, Table, TableId};
+
+use crate::syntax;
 
 pub(crate) use self::{
     functions::{MERGED, finish, finished_statistic, merged},
@@ -45,6 +48,16 @@ pub(crate) fn internal_name(states: &Table) -> String {
 pub(crate) fn named<'a>(name: &str, catalog: &'a Catalog) -> Option<&'a Arc<Table>> {
     let states = catalog.tables.get(&TableId(name.strip_prefix(PREFIX)?.parse().ok()?))?;
     catalog.states_named(&states.spec.name).filter(|it| it.id == states.id)
+}
+
+/// Parses a view's query. Stored states cannot be worked out again, so the query of a view that has a `source`
+/// keeps the meaning that it had when they were made.
+pub(crate) fn parse_view(select: &str, source: Option<&StateSource>) -> Result<Box<Query>> {
+    let mut query = syntax::parse_query(select)?;
+    if source.is_some_and(|it| !it.is_since_v13) {
+        syntax::respell_version_12(&mut *query);
+    }
+    Ok(query)
 }
 
 /// The plan of a view, marked as having this state table.

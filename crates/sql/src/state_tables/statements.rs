@@ -14,6 +14,7 @@ use super::{Layout, layout::former_table};
 use crate::{
     Statement, ddl,
     error::{bad_sql, carry, unsupported},
+    syntax,
 };
 
 fn statement(change: ViewChange) -> Result<Statement> {
@@ -61,7 +62,9 @@ pub(crate) fn create(
     }
     require_free(&name, catalog)?;
     let first_spec = catalog.tables[&table].spec.clone().into();
-    let source = StateSource { table, select, first_spec, retention, is_dropped: false };
+    let is_since_v13 = syntax::retyped_form_in(&*syntax::parse_query(&select)?).is_some();
+    let source =
+        StateSource { table, select, first_spec, retention, is_dropped: false, is_since_v13 };
     let layout = Layout::derive(&source, &catalog.tables[&table], tallyfold_summary::draw_seed())?;
     statement(ViewChange::Create {
         spec: with_retention(layout.spec(name)?, &layout, retention),

@@ -82,7 +82,7 @@ pub(crate) fn source(
     let Some(name) = qualified(&name.to_vec()) else { return Ok(None) };
     let of_system = |(listed, _): &&(String, _)| name.strip_prefix("system.") == Some(listed);
     let rows = match (name.as_str(), view(&name), system.tables.iter().find(of_system)) {
-        (_, Some(select), _) => return names.view(select).map(Some),
+        (_, Some(select), _) => return names.view(select, None).map(Some),
         (_, _, Some((_, rows))) => rows.clone(),
         ("pg_catalog.relations", ..) => relation_rows(names.catalog, system)?,
         ("pg_catalog.namespaces", ..) => {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use arrow::array::Float64Array;
-use tallyfold_model::{Code, Placement, PrimaryKey, View, ViewId};
+use tallyfold_model::{
+    Code, Hidden, HiddenReason, Placement, PrimaryKey, Table, View, ViewChange, ViewId,
+};
 use tallyfold_sql::{Statement, Subject, System, quoted, type_name};
 
 use crate::harness::Database;
@@ -78,8 +80,31 @@ fn a_view_has_the_fragment_of_its_query() {
         panic!("{statement:?}")
     };
     let view = View { id: ViewId(9), name, table, select };
-    let fragment = database.planner.view_fragment(&view, &database.table).unwrap();
+    let fragment = database.planner.view_fragment(&view, &database.table, None).unwrap();
     assert_eq!([fragment], &database.query(query).fragments[..]);
+}
+
+#[test]
+fn an_older_view_with_states_keeps_its_meaning() {
+    let database = Database::new();
+    let fragment = |options: &str, is_older: bool| {
+        let query =
+            format!("SELECT time_bucket('1 day', ts, {options}) AS b, sum(kwh) FROM r GROUP BY 1");
+        let sql = format!("CREATE MATERIALIZED VIEW v WITH (retention = '10 years') AS {query}");
+        let Ok(Statement::ChangeView(change)) = database.plan(&sql) else { panic!("{sql}") };
+        let ViewChange::Create { spec, mut source, .. } = *change else { panic!("{sql}") };
+        source.is_since_v13 &= !is_older;
+        let mut states = Table { spec, ..Table::clone(&database.table) };
+        states.history.hidden = Some(Hidden {
+            reason: HiddenReason::States(source),
+            since: states.created,
+            purge_at_micros: i64::MAX,
+        });
+        database.planner.state_fragment(&states, &database.table).unwrap()
+    };
+    let (named, as_a_zone) = ("\"offset\" => '06:00'", fragment("'06:00'", false));
+    assert_eq!(fragment(named, true), as_a_zone);
+    assert_ne!(fragment(named, false), as_a_zone);
 }
 
 #[test]

@@ -27,10 +27,11 @@ impl RollupPlan {
         catalog: &Catalog,
     ) -> Result<Self> {
         let no_groups = || Error::new(Code::Unsupported, "it has no groups");
-        let mut fragment = planner.view_fragment(view, table)?;
+        let states = catalog.states_of(view).map(|it| &**it);
+        let mut fragment = planner.view_fragment(view, table, states)?;
         let Shape::Groups { keys, measures } = &mut fragment.shape else { return Err(no_groups()) };
         // A query that names such a view asks for states that can be merged with the stored ones.
-        if let Some(states) = catalog.states_of(view)
+        if let Some(states) = states
             && let Shape::Groups { measures: stored, .. } =
                 planner.state_fragment(states, table)?.shape
         {
