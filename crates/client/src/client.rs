@@ -425,13 +425,21 @@ fn body_of(response: Response<Bytes>) -> Result<Bytes, Failure> {
     if status.is_success() {
         return Ok(body);
     }
-    let Envelope { error } = parse(&body)?;
-    Err(Failure::Refused(Refusal { status: status.as_u16(), ..error }))
+    // A node's errors all have an envelope, so any other is a proxy's.
+    Err(match parse(&body) {
+        Ok(Envelope { error }) => Failure::Refused(Refusal { status: status.as_u16(), ..error }),
+        Err(_) if matches!(status.as_u16(), 408 | 429 | 500..) => {
+            Failure::Unanswered(status.to_string())
+        }
+        Err(_) => Failure::Malformed(format!("{status} with {:?}", opening(&body))),
+    })
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
-    serde_json::from_slice(body).map_err(|error| {
-        let opening = String::from_utf8_lossy(&body[..body.len().min(200)]);
-        Failure::Malformed(format!("{error} in {opening:?}"))
-    })
+    serde_json::from_slice(body)
+        .map_err(|error| Failure::Malformed(format!("{error} in {:?}", opening(body))))
+}
+
+fn opening(body: &[u8]) -> String {
+    String::from_utf8_lossy(&body[..body.len().min(200)]).into()
 }

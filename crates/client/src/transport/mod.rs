@@ -51,8 +51,8 @@ pub enum Limit {
 pub struct Transport {
     pool: legacy::Client<HttpsConnector<Connector>, Full<Bytes>>,
     token: Option<HeaderValue>,
-    /// A tunnel may take a body at once and pass it on slowly. So the silence that is allowed doubles whenever
-    /// it runs out at a healthy node, and halves with each reply that needed no more than the usual.
+    /// A tunnel may take a body at once and pass it on slowly. A probe may wait behind that body. So the times that
+    /// are allowed double whenever they run out at a node that may be up, and halve with each quick reply.
     doublings: AtomicU32,
 }
 
@@ -84,16 +84,17 @@ impl Transport {
         };
         let doublings = self.doublings.load(Relaxed);
         let silence = async {
-            let mut is_healthy = false;
-            let patience = usual.saturating_mul(1 << doublings);
-            tokio::select! {
-                () = silence(patience, &last_moved) => {}
-                failure = self.watch(node, &last_moved, &mut is_healthy), if is_watched => return failure,
-            }
-            if is_healthy {
+            let mut may_be_up = false;
+            let [patience, for_probe] =
+                [usual, PROBE_TIMEOUT].map(|it| it.saturating_mul(1 << doublings));
+            let failure = tokio::select! {
+                () = silence(patience, &last_moved) => timed_out(),
+                failure = self.watch(node, &last_moved, for_probe, &mut may_be_up), if is_watched => failure,
+            };
+            if may_be_up {
                 self.doublings.fetch_max(MOST_DOUBLINGS.min(doublings + 1), Relaxed);
             }
-            timed_out()
+            failure
         };
         let is_upload = hyper::body::Body::size_hint(request.body()).lower() > 0;
         let reply = tokio::select! {
@@ -101,7 +102,7 @@ impl Transport {
             reply = self.carry(request) => reply?,
             failure = silence => return Err(failure),
         };
-        if doublings > 0 && is_upload && began.elapsed() < usual {
+        if doublings > 0 && is_upload && began.elapsed() < usual.min(PROBE_TIMEOUT) {
             self.doublings.store(doublings - 1, Relaxed);
         }
         Ok(reply)
@@ -112,7 +113,8 @@ impl Transport {
         &self,
         node: &str,
         last_moved: &impl Fn() -> Instant,
-        is_healthy: &mut bool,
+        patience: Duration,
+        may_be_up: &mut bool,
     ) -> Failure {
         loop {
             let answered = Instant::now();
@@ -120,11 +122,14 @@ impl Transport {
             let (asked, url) = (Instant::now(), format!("{node}/healthz"));
             let probe = async {
                 let request = self.request(&url, Builder::new(), Bytes::new())?;
-                self.carry_within(PROBE_TIMEOUT, request).await
+                self.carry_within(patience, request).await
             };
-            match probe.await {
-                Err(failure) if last_moved() < asked => return failure,
-                outcome => *is_healthy = outcome.is_ok(),
+            let outcome = probe.await;
+            *may_be_up = outcome.is_ok() || asked.elapsed() >= patience;
+            if let Err(failure) = outcome
+                && last_moved() < asked
+            {
+                return failure;
             }
         }
     }

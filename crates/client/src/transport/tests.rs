@@ -106,3 +106,13 @@ async fn a_circle_of_redirects_keeps_the_login_and_ends() {
     assert!(matches!(outcome, Err(Failure::Malformed(_))));
     assert!(heads.lock()[1].contains("authorization"));
 }
+
+#[tokio::test]
+async fn a_proxys_error_counts_as_no_reply() {
+    for (status, is_retryable) in [("502 Bad Gateway", true), ("403 Forbidden", false)] {
+        let (proxy, _) = node_that_says(status.into()).await;
+        let failure = Client::new(&proxy).get("/a").await.unwrap_err();
+        assert_eq!(failure.is_retryable(), is_retryable);
+        assert!(failure.to_string().contains(status), "{failure}");
+    }
+}

@@ -95,11 +95,14 @@ fn an_older_view_with_states_keeps_its_meaning() {
         let ViewChange::Create { spec, mut source, .. } = *change else { panic!("{sql}") };
         source.is_since_v13 &= !is_older;
         let mut states = Table { spec, ..Table::clone(&database.table) };
-        states.history.hidden = Some(Hidden {
-            reason: HiddenReason::States(source),
-            since: states.created,
-            purge_at_micros: i64::MAX,
-        });
+        states.history.hidden = Some(
+            Hidden {
+                reason: HiddenReason::States(source),
+                since: states.created,
+                purge_at_micros: i64::MAX,
+            }
+            .into(),
+        );
         database.planner.state_fragment(&states, &database.table).unwrap()
     };
     let (named, as_a_zone) = ("\"offset\" => '06:00'", fragment("'06:00'", false));
