@@ -196,6 +196,7 @@ impl Destination {
         {
             self.write(to, bytes).await?;
         }
+        self.share_folders_of(to);
         Ok(())
     }
 
