@@ -103,7 +103,7 @@ fn sealed_part_differs(view: &View, tail: &Tail) -> Result<bool> {
     let is_sealed = |it: &&Entry| it.snapshot <= state.seals.of(shard).sealed;
     let counted = tail.entries.iter().filter(is_sealed).filter(|it| state.counts(shard, it));
     let mut unmatched = Vec::from_iter(counted);
-    for epoch in view.with_manifests(shard, view.sealed_epochs(shard, tail.span)) {
+    for epoch in view.counting_epochs(shard, tail.span) {
         let epoch = epoch?;
         // So many batches have come since that epoch that the tail's later ones have decided long ago.
         let Some(timeline) = view.timeline(shard, &epoch)? else {

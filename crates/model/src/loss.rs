@@ -197,6 +197,10 @@ pub struct LostBatches {
     /// Those of the TTL buckets' batches that had been retracted, truncated or rewritten by an `ALTER TABLE` before
     /// they were lost.
     pub removed: BTreeMap<RetentionWatermark, Amount>,
+    /// The ends of those spans that are whole epochs with a sound manifest, in order. The holders keep that, since it
+    /// tells whether a batch that is sent again is the same, and which came first. There are none before version 13.
+    #[serde(default, with = "crate::since_v12")]
+    pub manifested: Vec<Snapshot>,
 }
 
 impl LostBatches {

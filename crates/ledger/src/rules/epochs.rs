@@ -15,7 +15,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Digest, Entry, PartitionId, RetentionWatermark, Shard, Snapshot, Span, Table, TableId, TimeSpan,
+    Digest, Entry, LostBatches, PartitionId, RetentionWatermark, Shard, Snapshot, Span, Table,
+    TableId, TimeSpan,
 };
 
 use super::catalog::Definitions;
@@ -60,11 +61,18 @@ impl Epoch {
             && !table.has_floor_between(entry.snapshot, self.span.through)
     }
 
-    /// Whether it has neither expired nor been given up as a whole.
+    /// Whether it has neither expired nor been given up together with its manifest.
     pub fn needs_manifest(&self, table: &Table, shard: Shard) -> bool {
-        let mut losses = table.losses_in(shard.partition);
-        let is_given_up = losses.any(|loss| loss.span_with(self.span.through) == Some(self.span));
-        !self.is_below(table.watermark_of(self.span.through)) && !is_given_up
+        let is_kept =
+            |loss: &LostBatches| loss.manifested.binary_search(&self.span.through).is_ok();
+        !self.is_below(table.watermark_of(self.span.through))
+            && self.loss(table, shard).is_none_or(is_kept)
+    }
+
+    /// The loss that has taken it as a whole.
+    pub(crate) fn loss<'a>(&self, table: &'a Table, shard: Shard) -> Option<&'a LostBatches> {
+        let mut losses = table.losses_in(shard.partition).map(|loss| &**loss);
+        losses.find(|loss| loss.span_with(self.span.through) == Some(self.span))
     }
 }
 

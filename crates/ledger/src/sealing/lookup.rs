@@ -99,7 +99,7 @@ impl View {
 
     fn page(&self, shard: Shard, span: Span, limit: usize) -> Result<Page> {
         self.head.state.statuses(shard.table).map(drop)?;
-        for epoch in self.with_manifests(shard, self.sealed_epochs(shard, span)) {
+        for epoch in self.counting_epochs(shard, span) {
             let epoch = epoch?;
             if self.may_have_batches(shard, &epoch, span)? {
                 return Ok(Page::Sealed(epoch));

@@ -142,6 +142,9 @@ impl Node {
             }
             let whole = epoch.map(|epoch| epoch.span).filter(|_| all > 0 && entries.len() == all);
             lost.loss.spans.extend(whole);
+            if view.head.state.membership.version.has(Version::V13) {
+                lost.loss.manifested.extend(whole.map(|span| span.through));
+            }
             if whole.is_none() && entries.len() > MOST_SINGLES {
                 entries.truncate(MOST_SINGLES);
                 rest.after = span.after;

@@ -66,7 +66,14 @@ impl View {
         self.epochs(shard, Span { through: span.through.min(sealed), ..span })
     }
 
-    /// Those of some epochs that have not been given up.
+    /// Those of [`Self::sealed_epochs`] that have not been given up as a whole.
+    pub fn counting_epochs(&self, shard: Shard, span: Span) -> impl Iterator<Item = Result<Epoch>> {
+        let table = self.head.state.definitions.table(shard.table);
+        let is_gone = move |it: &Epoch| table.is_none_or(|table| it.loss(table, shard).is_some());
+        self.sealed_epochs(shard, span).filter(move |epoch| !epoch.as_ref().is_ok_and(is_gone))
+    }
+
+    /// Those of some epochs whose manifests the holders must keep.
     pub fn with_manifests(
         &self,
         shard: Shard,
@@ -152,7 +159,7 @@ impl View {
         let truncated = state.removals.of(shard.table).map(|it| it.last_truncation(at));
         let after = truncated.filter(|&it| it <= at).unwrap_or_default().previous();
         let (span, mut times) = (Span { after, through: at }, Vec::new());
-        for epoch in self.with_manifests(shard, self.sealed_epochs(shard, span)) {
+        for epoch in self.counting_epochs(shard, span) {
             let epoch = epoch?;
             if self.may_have_batches(shard, &epoch, span)? {
                 times.extend(epoch.times);

@@ -129,6 +129,7 @@ impl From<Loss> for model::Loss {
                 ttl_buckets,
                 zone_map,
                 removed,
+                manifested: Vec::new(),
             })),
         }
     }

@@ -1,9 +1,12 @@
 //! A give-up takes no row that survives, and brings back none that was removed.
 
-use std::{future::poll_fn, ops::Range, pin::pin, task::Poll, time::Duration};
+use std::{
+    collections::BTreeMap, future::poll_fn, ops::Range, pin::pin, task::Poll, time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use futures::FutureExt;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use serde_json::json;
 use tallyfold_backup::LostRows;
 use tallyfold_backup::{Location, PartRequest, Position};
@@ -32,6 +35,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_resend_puts_no_erased_row_on_a_disk", || erased("").boxed_local()),
     ("a_keyed_resend_puts_no_erased_row_on_a_disk", || erased("PRIMARY KEY").boxed_local()),
     ("a_replacement_and_a_batch_from_an_offset_are_sent_again", || clauses().boxed_local()),
+    ("a_sealed_batch_from_an_offset_is_sent_again", || sealed_offset().boxed_local()),
+    ("sealed_corrections_are_sent_again_in_their_first_order", || in_order().boxed_local()),
+    ("the_manifest_of_a_given_up_epoch_may_be_lost_later", || lost_later().boxed_local()),
     ("batches_that_were_all_removed_need_no_operator", || all_removed().boxed_local()),
     ("a_dropped_table_is_named_and_given_up", || dropped().boxed_local()),
     ("removed_batches_of_a_loss_follow_a_shorter_retention", || removed_and_split().boxed_local()),
@@ -131,6 +137,11 @@ impl Scene {
     async fn destroy_rows(&mut self) {
         settle().await;
         self.put_back(&["shards/", "manifests/"], Default::default()).await;
+    }
+
+    async fn destroy_all_but_manifests(&mut self) {
+        settle().await;
+        self.put_back(&["shards/"], Default::default()).await;
     }
 
     async fn give_up(&self, batches: u64) -> Result<()> {
@@ -292,6 +303,87 @@ async fn clauses() -> Result<()> {
             scene.destroy_rows().await;
             scene.give_up(2).await?;
         }
+    }
+    Ok(())
+}
+
+async fn sealed_offset() -> Result<()> {
+    let mut scene = Scene::with(&SEALED, 0..0).await?;
+    scene.save_with(1, Clause::FromOffset(0), "n\n1".into()).await?;
+    scene.fill(2..30).await?;
+    scene.destroy_all_but_manifests().await;
+    scene.give_up(29).await?;
+    // Each holder in turn must fetch the manifests from the others.
+    for node in 0..3 {
+        scene.0.restart_from(NodeId(node), DiskImage::default()).await;
+        settle().await;
+        scene.is_healthy().await?;
+    }
+    ensure!(scene.0.controller().lost("t").await?.1.is_empty());
+    ensure!(scene.save_with(1, Clause::FromOffset(0), "n\n7".into()).await.is_err());
+    for is_duplicate in [false, true] {
+        let receipt = scene.save_with(1, Clause::FromOffset(0), "n\n1".into()).await?;
+        ensure!(receipt.duplicate == is_duplicate);
+    }
+    scene.expect([1]).await
+}
+
+async fn in_order() -> Result<()> {
+    for seed in 0..6 {
+        let mut chance = SmallRng::seed_from_u64(seed);
+        let mut scene = Scene(Cluster::start(&SEALED).await);
+        scene.run("CREATE TABLE t (k INT PRIMARY KEY, n INT)").await?;
+        let count = chance.random_range(10..30);
+        let mut draw = |seq| (seq, chance.random_range(0..4), chance.random_range(0..3));
+        let batches = Vec::from_iter((0..count).map(&mut draw));
+        let send = async |scene: &Scene, &(seq, producer, key): &(u64, u32, u32)| {
+            scene.0.save("t", &format!("c{producer}"), seq, &format!("k,n\n{key},{seq}")).await
+        };
+        for batch in &batches {
+            send(&scene, batch).await?;
+        }
+        scene.destroy_all_but_manifests().await;
+        scene.give_up(count).await?;
+        // Those that are held back come last, when they may undo a correction.
+        let (late, prompt): (Vec<_>, _) = batches.iter().partition(|_| chance.random_ratio(1, 4));
+        let mut model = BTreeMap::new();
+        for batch @ &(seq, _, key) in prompt.into_iter().chain(late) {
+            let is_newest = model.get(&key) < Some(&seq);
+            let refusal = send(&scene, batch).await.err().map(|it| it.code);
+            ensure!(refusal == (!is_newest).then_some(Code::Conflict), "{seed}: {batch:?}");
+            model.extend(is_newest.then_some((key, seq)));
+        }
+        let rows = scene.0.ask("SELECT * FROM t ORDER BY k", None).await?.rows;
+        ensure!(json!(rows) == json!(Vec::from_iter(model)), "{seed}: {rows:?}");
+    }
+    Ok(())
+}
+
+async fn lost_later() -> Result<()> {
+    const OUTLINED: Setup = Setup {
+        tune: |it| {
+            (SEALED.tune)(it);
+            it.ledger.detailed_batches = 0;
+        },
+        ..SEALED
+    };
+    for (setup, loses_rows) in
+        [(&SEALED, false), (&SEALED, true), (&OUTLINED, false), (&OUTLINED, true)]
+    {
+        let mut scene = Scene::with(setup, 0..24).await?;
+        scene.destroy_all_but_manifests().await;
+        scene.give_up(24).await?;
+        scene.fill(30..50).await?;
+        if loses_rows {
+            scene.destroy_rows().await;
+            scene.give_up(20).await?;
+        } else {
+            settle().await;
+            scene.put_back(&["manifests/"], Default::default()).await;
+            scene.is_healthy().await?;
+        }
+        ensure!(!scene.save(1).await?.duplicate);
+        scene.expect([1].into_iter().chain((30..50).filter(|_| !loses_rows))).await?;
     }
     Ok(())
 }

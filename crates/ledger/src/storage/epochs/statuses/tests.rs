@@ -133,11 +133,10 @@ impl History {
                 let lost = LostBatches {
                     partition: shard.partition,
                     snapshot: newest,
-                    spans: Vec::new(),
                     singles: [((entry.snapshot, entry.attempt), (entry.rows, outlasts))].into(),
                     ttl_buckets: [(outlasts, Amount::of_batch(entry.rows))].into(),
                     zone_map: entry.zone_map,
-                    removed: Default::default(),
+                    ..LostBatches::default()
                 };
                 let (last_loss, losses) =
                     (table.generation().last_loss, vec![Loss::Batches(lost.into())]);
