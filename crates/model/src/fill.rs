@@ -48,7 +48,8 @@ pub struct Fill {
     pub is_since_v13: bool,
 }
 
-/// What becomes of a row on which a fill fails. `ALTER TABLE` has proved that no row which counts is one.
+/// What becomes of a row on which a fill fails. `ALTER TABLE` has proved that no row which counts is one,
+/// though a [give-up](crate::LostBatches::unproven_columns) may bring one back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Misfit {
     /// It is an error.

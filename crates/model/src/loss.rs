@@ -201,6 +201,10 @@ pub struct LostBatches {
     /// tells whether a batch that is sent again is the same, and which came first. There are none before version 13.
     #[serde(default, with = "crate::since_v12")]
     pub manifested: Vec<Snapshot>,
+    /// The [fills](crate::Fill) of so many first columns may fail on a superseded row that counts again without
+    /// these batches. The ledger works it out, from version 13 on.
+    #[serde(default, with = "crate::since_v12")]
+    pub unproven_columns: usize,
 }
 
 impl LostBatches {

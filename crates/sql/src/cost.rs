@@ -22,7 +22,8 @@ const LINEAR_FUNCTIONS: &str = "ascii bit_length btrim calendar_bucket cast char
     key_range md5 numeric octet_length parse_in_zone parse_wall_clock reverse right rtrim shift_in_zone \
     seeded_hash split_part starts_with strpos substr text_in_zone timezone to_char to_char_in_zone to_hex upper zoned_bucket";
 /// Functions whose result is at most all their arguments together.
-const JOINING_FUNCTIONS: [&str; 5] = ["||", "concat", "greatest", "least", "struct"];
+const JOINING_FUNCTIONS: [&str; 6] =
+    ["||", "concat", "greatest", "least", "struct", crate::misfits::VALUE_OR_NULL];
 /// A character may become three times as long in upper case.
 const GROWTH: usize = 3;
 /// The longest that a number or a time is as text.

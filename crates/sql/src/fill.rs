@@ -20,9 +20,11 @@ use crate::{
     error::{carry, unsupported},
     error_of,
     insert::check_assignable,
+    misfits::VALUE_OR_NULL,
     names::unfilled_rows,
     planner::{guarded, typed},
     relations::unnamed_scan,
+    scalar,
     syntax::{self, sql_of},
 };
 
@@ -140,11 +142,13 @@ struct Values<'a> {
     planned: BTreeMap<usize, Expr>,
     /// How many nodes the expression in the making has so far.
     nodes: usize,
+    /// The fills of so many first columns give NULL where they fail.
+    unproven_columns: usize,
 }
 
 impl<'a> Values<'a> {
     fn of(table: &'a TableSpec) -> Self {
-        Self { table, planned: BTreeMap::new(), nodes: 0 }
+        Self { table, planned: BTreeMap::new(), nodes: 0, unproven_columns: 0 }
     }
 
     /// A fill may read columns that have fills themselves. Each is a branch of one `CASE`, since each level
@@ -159,14 +163,15 @@ impl<'a> Values<'a> {
             let Some(fill) = table.fill(column) else { continue };
             unseen.extend(sources(fill)?);
             branches.push((Box::new(is_written(table, stamp, column)), Box::new(value)));
-            value = self.in_row(at, column)?;
+            value = self.in_row(at, column, self.unproven_columns)?;
         }
         Ok(Expr::Case(Case::new(None, branches, Some(value.into()))))
     }
 
-    /// A column's value in a row that was written before the fill of `first_unwritten`.
+    /// A column's value in a row that was written before the fill of `first_unwritten`. An `unproven` column is
+    /// NULL if its fill fails, or that of a column which it reads.
     #[recursive::recursive]
-    fn in_row(&mut self, at: usize, first_unwritten: usize) -> Result<Expr> {
+    fn in_row(&mut self, at: usize, first_unwritten: usize, unproven: usize) -> Result<Expr> {
         let table = self.table;
         let Some(fill) = table.fill(at).filter(|_| first_unwritten <= at) else {
             return Ok(ident(&table.columns[at].name));
@@ -190,7 +195,11 @@ impl<'a> Values<'a> {
                  add a column and UPDATE it",
             ));
         }
-        with_columns(value, |name| self.in_row(position(name)?, first_unwritten))
+        let may_fail = at < unproven && !sources(fill)?.is_empty();
+        let unproven = if may_fail { 0 } else { unproven };
+        let value =
+            with_columns(value, |name| self.in_row(position(name)?, first_unwritten, unproven))?;
+        Ok(if may_fail { scalar::call(VALUE_OR_NULL, vec![value]) } else { value })
     }
 }
 
@@ -221,7 +230,10 @@ pub(crate) fn with_fills(plan: LogicalPlan) -> Result<LogicalPlan> {
     let filled = plan.transform_up_with_subqueries(|step| {
         let LogicalPlan::TableScan(scan) = &step else { return Ok(Transformed::no(step)) };
         let Some((table, rows)) = unfilled_rows(scan) else { return Ok(Transformed::no(step)) };
-        let (spec, mut values) = (&table.spec, Values::of(&table.spec));
+        let unproven_columns =
+            table.lost_batches().map(|it| it.unproven_columns).max().unwrap_or(0);
+        let (spec, mut values) =
+            (&table.spec, Values { unproven_columns, ..Values::of(&table.spec) });
         let columns = spec.columns.iter().enumerate().map(|(at, column)| {
             let value = match spec.fill(at).filter(|_| !spec.rules(at).is_dropped) {
                 Some(_) => values.shown(at)?,

@@ -3,19 +3,80 @@
 //! An evaluation ends at its first bad row and does not name it, so each such row costs an evaluation of its
 //! own. Rows with equal values share one.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, fmt, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, RecordBatch, UInt32Array, new_empty_array},
     compute::{concat, take, take_record_batch},
+    datatypes::{DataType, Schema},
     error::ArrowError,
     row::{RowConverter, SortField},
 };
-use datafusion::physical_expr::{PhysicalExpr, utils::collect_columns};
+use datafusion::{
+    common::tree_node::{Transformed, TransformedResult, TreeNode},
+    error::DataFusionError,
+    logical_expr::ColumnarValue,
+    physical_expr::{PhysicalExpr, ScalarFunctionExpr, utils::collect_columns},
+};
 use tallyfold_host::job;
 use tallyfold_model::{Code, Error, Result};
 
-use crate::{error_of, program::abandoned};
+use crate::{error::carry, error_of, program::abandoned};
+
+/// The builtin that asks for this within a larger expression.
+pub(crate) const VALUE_OR_NULL: &str = "value or null";
+
+/// Gives each call of [`VALUE_OR_NULL`] its meaning. No kernel could, since its operands are evaluated first.
+pub(crate) fn with_nulls_where_marked(
+    expr: Arc<dyn PhysicalExpr>,
+) -> Result<Arc<dyn PhysicalExpr>, DataFusionError> {
+    let replaced = expr.transform_up(|node| match node.downcast_ref::<ScalarFunctionExpr>() {
+        Some(call) if call.name() == VALUE_OR_NULL => {
+            Ok(Transformed::yes(Arc::new(ValueOrNull(call.args().to_vec())) as _))
+        }
+        _ => Ok(Transformed::no(node)),
+    });
+    replaced.data()
+}
+
+/// It has one operand.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct ValueOrNull(Vec<Arc<dyn PhysicalExpr>>);
+
+impl fmt::Display for ValueOrNull {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{VALUE_OR_NULL}({})", self.0[0])
+    }
+}
+
+impl PhysicalExpr for ValueOrNull {
+    fn data_type(&self, schema: &Schema) -> Result<DataType, DataFusionError> {
+        self.0[0].data_type(schema)
+    }
+
+    fn nullable(&self, _: &Schema) -> Result<bool, DataFusionError> {
+        Ok(true)
+    }
+
+    fn evaluate(&self, rows: &RecordBatch) -> Result<ColumnarValue, DataFusionError> {
+        values_or_nulls(&self.0[0], rows).map(ColumnarValue::Array).map_err(carry)
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn PhysicalExpr>> {
+        self.0.iter().collect()
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        children: Vec<Arc<dyn PhysicalExpr>>,
+    ) -> Result<Arc<dyn PhysicalExpr>, DataFusionError> {
+        Ok(Arc::new(Self(children)))
+    }
+
+    fn fmt_sql(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, out)
+    }
+}
 
 pub(crate) fn values_or_nulls(
     expr: &Arc<dyn PhysicalExpr>,

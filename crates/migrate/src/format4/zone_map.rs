@@ -130,6 +130,7 @@ impl From<Loss> for model::Loss {
                 zone_map,
                 removed,
                 manifested: Vec::new(),
+                unproven_columns: 0,
             })),
         }
     }

@@ -42,6 +42,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("so_it_does_without_the_manifest", || advised(SEALED).boxed_local()),
     ("a_restored_table_gives_a_resent_batch_no_other_values", || other_values().boxed_local()),
     ("a_given_up_batch_that_is_sent_again_gets_later_fills", || refilled().boxed_local()),
+    ("a_revived_row_is_null_where_a_fill_fails", || revived_misfit(false).boxed_local()),
+    ("so_it_is_in_a_view_that_outlives_it", || revived_misfit(true).boxed_local()),
     ("a_restored_loss_is_retracted_with_its_moved_rows", || restored_moves().boxed_local()),
     ("the_identity_of_a_restored_batch_expires_with_it", || restored_identity().boxed_local()),
 ];
@@ -387,6 +389,74 @@ async fn refilled() -> Result<()> {
         ensure!(!scene.save("p", 3).await? && scene.save("p", 3).await?);
         ensure!(scene.rows("SELECT * FROM t").await? == json!([[3, 20, 1]]));
     }
+    Ok(())
+}
+
+async fn revived_misfit(expires: bool) -> Result<()> {
+    let mut scene = Scene(Cluster::start(OPEN).await);
+    scene.rows("CREATE TABLE t (meter INT, ts TIMESTAMP, kwh TEXT, note TEXT, PRIMARY KEY (meter, ts)) WITH (time_column = 'ts', retention = '1 minute')").await?;
+    let save = async |scene: &Scene, seq, kwh| {
+        scene
+            .0
+            .save(
+                "t",
+                "p",
+                seq,
+                &format!("meter,ts,kwh,note\n{},2027-01-01 00:10:00,{kwh},a", seq % 4),
+            )
+            .await
+    };
+    for (seq, kwh) in (0..).zip(["n/a", "0", "2", "?"]) {
+        save(&scene, seq, kwh).await?;
+    }
+    settle().await;
+    let older = scene.0.machines[0].image();
+    for seq in 4..8 {
+        save(&scene, seq, "1").await?;
+    }
+    scene.rows("ALTER TABLE t ALTER kwh TYPE INT USING kwh::int").await?;
+    scene.rows("CREATE MATERIALIZED VIEW v AS SELECT note, sum(kwh) FROM t GROUP BY 1").await?;
+    scene.rows("CREATE MATERIALIZED VIEW lasting WITH (retention = 'forever') AS SELECT kwh, max(kwh) FROM t GROUP BY 1").await?;
+    ensure!(scene.rows("SELECT sum(kwh) FROM t").await? == json!([[4]]));
+    scene.put_back(older).await;
+    scene.give_up(4, 0).await?;
+    for (sql, rows) in [
+        ("SELECT sum(kwh) FROM t", json!([[2]])),
+        ("SELECT * FROM v", json!([["a", 2]])),
+        ("SELECT kwh FROM t ORDER BY meter", json!([[null], [0], [2], [null]])),
+        ("SELECT kwh FROM t WHERE meter = 3", json!([[null]])),
+        ("SELECT kwh, count(*) FROM t GROUP BY 1 ORDER BY 1", json!([[0, 1], [2, 1], [null, 2]])),
+        (
+            "SELECT count(kwh) OVER (ORDER BY meter) FROM t ORDER BY meter",
+            json!([[0], [1], [2], [2]]),
+        ),
+        (
+            "SELECT a.meter, b.kwh FROM t a JOIN t b ON a.kwh = b.meter ORDER BY 1",
+            json!([[1, null], [2, 2]]),
+        ),
+    ] {
+        let found = scene.rows(sql).await.context(sql)?;
+        ensure!(found == rows, "{sql} gives {found}");
+    }
+    if expires {
+        for seconds in [0, 1000] {
+            sleep(Duration::from_secs(seconds)).await;
+            let rows = scene.rows("SELECT * FROM lasting ORDER BY 1").await?;
+            ensure!(rows == json!([[0, 0], [2, 2], [null, null]]), "{rows}");
+        }
+        ensure!(scene.rows("SELECT count(*) FROM t").await? == json!([[0]]));
+        return Ok(());
+    }
+    // Nothing else is forgiven: neither a query's own arithmetic, nor a later fill.
+    ensure!(scene.rows("SELECT 2 / kwh FROM t").await.is_err());
+    scene.rows("DROP MATERIALIZED VIEW v").await?;
+    scene.rows("DROP MATERIALIZED VIEW lasting PURGE").await?;
+    ensure!(scene.rows("ALTER TABLE t ALTER kwh TYPE BIGINT USING 2 / kwh").await.is_err());
+    scene.rows("ALTER TABLE t ALTER kwh TYPE BIGINT").await?;
+    scene.rows("UPDATE t SET note = 'b' WHERE meter = 0").await?;
+    scene.rows("DELETE FROM t WHERE kwh IS NULL AND note = 'a'").await?;
+    let rows = scene.rows("SELECT kwh, note FROM t ORDER BY meter").await?;
+    ensure!(rows == json!([[null, "b"], [0, "a"], [2, "a"]]), "{rows}");
     Ok(())
 }
 

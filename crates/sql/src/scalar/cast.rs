@@ -74,6 +74,13 @@ pub(super) const BUILTINS: &[Builtin] = &[
     },
 ];
 
+/// It only marks its operand, for [`crate::misfits::with_nulls_where_marked`].
+pub(super) const VALUE_OR_NULL: &[Builtin] = &[Builtin {
+    name: crate::misfits::VALUE_OR_NULL,
+    types: |given, _| if let [own] = given { Some((given.to_vec(), own.clone())) } else { None },
+    kernel: |call| call.array(0),
+}];
+
 /// The `REAL` that a double stands for, or those of an array. One that no `REAL` can hold stays as it is.
 pub(super) const NEAREST_REAL: &[Builtin] = &[Builtin {
     name: "nearest real",

@@ -65,6 +65,7 @@ pub(crate) use untyped::untyped;
 
 use crate::{
     error::{bad_sql, bad_value},
+    misfits::VALUE_OR_NULL,
     types::{TIMESTAMP, canonical, type_name, with_timestamps},
 };
 
@@ -117,6 +118,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         cast::NEAREST_REAL,
         arithmetic::EXACT_PRODUCT,
         cast::TO_NUMERIC_ARRAY,
+        cast::VALUE_OR_NULL,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()
@@ -138,7 +140,7 @@ pub(crate) fn is_builtin(function: &ScalarUDF) -> bool {
 
 /// Whether it calls a builtin that version 12 lacks.
 pub(crate) fn is_since_version_13(node: &Expr) -> bool {
-    matches!(node, Expr::ScalarFunction(call) if matches!(call.name(), "compares with any" | "nearest real" | "exact product"))
+    matches!(node, Expr::ScalarFunction(call) if matches!(call.name(), "compares with any" | "nearest real" | "exact product" | VALUE_OR_NULL))
 }
 
 /// A call of the builtin with this name.

@@ -159,7 +159,9 @@ pub(super) fn misfit(states: &Table) -> datafusion::error::DataFusionError {
 
 /// A view's table under the names that its first text uses.
 pub(super) fn former_table(source: &StateSource, table: &Table) -> Table {
-    Table::new(table.id, table.created, TableSpec::clone(&source.first_spec))
+    let former = Table::new(table.id, table.created, TableSpec::clone(&source.first_spec));
+    // A loss may change how fills are computed, and a query of the view must find its own expressions here.
+    Table { losses: table.losses.clone(), ..former }
 }
 
 /// The measures that make the stored columns of a statistic.

@@ -27,7 +27,7 @@ use super::{intervals::holds_interval, numeric};
 use crate::{
     Clock, aggregate,
     error::{bad_sql, carry, unsupported},
-    parameters, scalar,
+    misfits, parameters, scalar,
     size::{constant_bytes, total_bytes},
     syntax::{LABEL, LISTED_ROWS, MATCH_CONDITION, TINY, WITH_EACH, WITH_LISTED},
     template::condition_name,
@@ -51,12 +51,18 @@ pub(crate) static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
 });
 
 pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
+    let mut has_marks = false;
     // A waiting `DELETE` is stored as an expression, which an older version may have typed.
     let expr = expr.clone().transform_up(|node| match node {
+        Expr::ScalarFunction(ref call) if call.name() == misfits::VALUE_OR_NULL => {
+            has_marks = true;
+            Ok(Transformed::no(node))
+        }
         Expr::InList(among) => Ok(Transformed::yes(super::compare::with_only_literals(among))),
         other => Ok(Transformed::no(other)),
     });
-    create_physical_expr(&expr.data()?, schema, &PROPERTIES, &Default::default())
+    let compiled = create_physical_expr(&expr.data()?, schema, &PROPERTIES, &Default::default())?;
+    if has_marks { misfits::with_nulls_where_marked(compiled) } else { Ok(compiled) }
 }
 
 pub(super) fn evaluate(constant: &Expr) -> Result<Expr> {

@@ -8,7 +8,8 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    BatchId, Code, Error, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone, ZoneMap,
+    BatchId, Code, Error, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone, Version,
+    ZoneMap,
 };
 
 use super::State;
@@ -38,7 +39,17 @@ impl State {
             ));
         }
         let mut table = Table::clone(table);
-        table.losses.extend(losses.into_iter().map(|loss| loss.recorded_at(at)));
+        // An `ALTER TABLE` bars retractions if only superseded rows are at odds with it. A loss cannot be barred.
+        let barred =
+            self.retractions_barred(id).filter(|_| self.membership.version.has(Version::V13));
+        for mut loss in losses {
+            if let Loss::Batches(lost) = &mut loss
+                && barred.is_some_and(|barred| lost.touches(Span::through(barred)))
+            {
+                Arc::make_mut(lost).unproven_columns = table.spec.present_stamp() as usize;
+            }
+            table.losses.push(loss.recorded_at(at));
+        }
         self.definitions.catalog_mut(at).tables.insert(id, Arc::new(table));
         Ok(())
     }
