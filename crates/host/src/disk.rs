@@ -2,6 +2,7 @@
 
 use std::{
     io::{Error, Result},
+    path::PathBuf,
     sync::Arc,
 };
 
@@ -42,6 +43,17 @@ pub trait Disk: Send + Sync + 'static {
     /// What tells a file from any copy of it, if this disk has such a thing. It outlasts renames and restarts.
     fn identity(&self, _path: &str) -> Result<Option<u128>> {
         Ok(None)
+    }
+
+    /// Where a path lies in the machine's file system, unless that is simulated.
+    fn location(&self, _path: &str) -> Option<PathBuf> {
+        None
+    }
+
+    /// Makes a hard link to a file of another data folder, under a free name. Missing folders are made. It fails if
+    /// that lies in another file system. A simulated disk makes a copy.
+    fn link(&self, source: &dyn Disk, from: &str, to: &str) -> Result<()> {
+        self.replace(to, &source.read(from)?)
     }
 
     /// All of a file.

@@ -111,6 +111,17 @@ impl LocalMachine {
         })
     }
 
+    /// The whole path of a new file, whose missing folders it makes.
+    fn with_folder(&self, path: &str) -> Result<PathBuf> {
+        let whole_path = self.root.join(path);
+        if let Some(folder) = whole_path.parent().filter(|folder| !folder.is_dir()) {
+            let mut anchored = self.anchored.lock();
+            anchored.clear();
+            fs::create_dir_all(folder)?;
+        }
+        Ok(whole_path)
+    }
+
     fn handle(&self, path: &str, file: fs::File) -> Arc<dyn File> {
         Arc::new(LocalFile { file, path: path.into(), space: self.space.clone() })
     }
@@ -241,12 +252,7 @@ impl Machine for LocalMachine {
 
 impl Disk for LocalMachine {
     fn create(&self, path: &str) -> Result<Arc<dyn File>> {
-        let whole_path = self.root.join(path);
-        if let Some(folder) = whole_path.parent().filter(|folder| !folder.is_dir()) {
-            let mut anchored = self.anchored.lock();
-            anchored.clear();
-            fs::create_dir_all(folder)?;
-        }
+        let whole_path = self.with_folder(path)?;
         let mut options = fs::File::options();
         Ok(self.handle(
             path,
@@ -291,6 +297,17 @@ impl Disk for LocalMachine {
         // An inode is soon given out again, and not every file system keeps times of birth.
         let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         Ok(Some(born.unwrap_or_default().as_nanos() << 64 | u128::from(file.ino())))
+    }
+
+    fn location(&self, path: &str) -> Option<PathBuf> {
+        Some(self.root.join(path))
+    }
+
+    fn link(&self, source: &dyn Disk, from: &str, to: &str) -> Result<()> {
+        fs::hard_link(
+            source.location(from).ok_or(ErrorKind::CrossesDevices)?,
+            self.with_folder(to)?,
+        )
     }
 
     fn most_open_files(&self) -> usize {
@@ -346,6 +363,18 @@ mod tests {
 
     use super::*;
     use crate::Host;
+
+    #[test]
+    fn a_link_is_the_same_file_and_outlasts_the_other_name() {
+        let root = tempfile::tempdir().unwrap();
+        let machine = LocalMachine::new(&root, 1, 1 << 20).unwrap();
+        machine.replace("aside/file", b"rows").unwrap();
+        let aside = LocalMachine::new(root.path().join("aside"), 1, 1 << 20).unwrap();
+        machine.link(&aside, "file", "new/link").unwrap();
+        assert_eq!(machine.identity("new/link").unwrap(), aside.identity("file").unwrap());
+        machine.remove("aside").unwrap();
+        assert_eq!(machine.read("new/link").unwrap(), &b"rows"[..]);
+    }
 
     #[test]
     fn the_way_to_a_folder_is_synced_once_and_again_if_that_fails_or_it_is_made_anew() {

@@ -110,6 +110,6 @@ pub use recovery::has_shards;
 pub use remains::Hole;
 pub use removed::{CompilePredicate, RemovalNews, undeleted};
 pub use shard_state::{Audited, Status};
-pub use shipping::{Arrival, Flaw, Incoming, IncomingMarks, Offer, SegmentId, Unpacker};
+pub use shipping::{Arrival, CopyTest, Flaw, Incoming, IncomingMarks, Offer, SegmentId, Unpacker};
 pub use store::{Auditor, Scrubbed, Store};
 pub use superseded::Sign;

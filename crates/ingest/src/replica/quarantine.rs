@@ -16,7 +16,7 @@ use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_store::{BatchCopy, Erasure, Store, Wanted};
 
 use super::{Replica, repair::Sweep};
-use crate::copies::{Fetch, ask_holder};
+use crate::copies::{Fetch, ask_holder, verified_rows};
 
 /// Asks a worker how many of the stores that it has quarantined have a shard.
 #[derive(Serialize, Deserialize)]
@@ -140,6 +140,41 @@ impl Sweep<'_> {
         };
         let counts = Vec::from_iter(layout.workers().filter(|&it| it != net.me()).map(count));
         join_all(counts).await.into_iter().flatten().collect()
+    }
+
+    /// Takes back by hard links those of this worker's own segments in which the ledger has forgotten nothing. Copies
+    /// would need their space a second time. Whatever cannot be linked is left to [`Self::take_back`].
+    pub(super) async fn link_back(&self) {
+        let (Replica { store, former_stores, follower, .. }, shard) = (self.replica, self.shard);
+        for former in former_stores {
+            let Some(first) = store.lacking(shard, None, 1).pop() else { return };
+            let span = Span { after: first.snapshot.previous(), through: store.cursor(shard) };
+            for offer in former.offers(shard, span) {
+                self.replica.await_entries(shard, offer.id.span.through).await;
+                let (erasure, timeline_ids) = (store.erasure(shard), former.timeline_ids(shard));
+                let shared = follower.shared_with(&timeline_ids);
+                let clean = former.erasure(shard).clean.min(shared);
+                if erasure.erasing.min(shared) < former.trimmed_through(shard)
+                    || clean < erasure.for_batch(Snapshot(offer.id.span.after.0 + 1)).clean
+                    || !store.is_worth_shipping(shard, &offer)
+                    || store.uncorrected(shard).is_some()
+                {
+                    continue;
+                }
+                let erasing =
+                    if timeline_ids.is_empty() { Snapshot::EMPTY } else { erasure.erasing };
+                // A copy that has a forgotten column fails this too.
+                let table = self.table.clone();
+                let passes = move |batch: &Wanted, copy: &BatchCopy| {
+                    verified_rows(&table, batch, copy, Erasure { erasing, ..erasure }).is_ok()
+                };
+                let linking = store.link(shard, (former, offer.id), erasure, Arc::new(passes));
+                let _permit = self.replica.shipments.acquire().await;
+                if let Err(error) = linking.await {
+                    tracing::info!(%shard, %error, "a segment that was set aside must be copied");
+                }
+            }
+        }
     }
 
     /// Looks once for each lacking batch in each of so many stores that a worker has quarantined.

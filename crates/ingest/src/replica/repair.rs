@@ -113,6 +113,7 @@ impl Sweep<'_> {
             Err(error) if error.code == Code::Timeout => failure = error,
             _ => {}
         };
+        self.link_back().await;
         let own_stores = self.replica.quarantine(self.shard).len();
         note(self.take_back(self.replica.net.me(), own_stores, through).await);
         for holder in self.peers() {

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use arrow::array::Int64Array;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
 use tallyfold_ingest::Format;
 use tallyfold_ledger::{ErasureStep, Outdated, Step};
@@ -213,6 +214,57 @@ async fn a_batch_that_a_remembered_erasure_has_trimmed_comes_back() {
     let disk = go_back(&mut cluster, voters).await;
     start_outsider(&mut cluster, disk).await;
     assert_eq!(rows_taken_back(&cluster).await, Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_links_its_own_segments_back_unless_the_ledger_has_forgotten_some_of_them() {
+    let segments = |disk: &DiskImage| {
+        let files = disk.files.iter().filter(|(path, _)| path.ends_with(".segment"));
+        Vec::from_iter(files.map(|(path, bytes)| (path.clone(), bytes.clone())))
+    };
+    for seed in 0..12 {
+        let mut chance = SmallRng::seed_from_u64(seed);
+        let mut cluster = Cluster::with_epochs_of(chance.random_range(4..40), 3).await;
+        let (count, is_erased, forgets_erasure) =
+            (chance.random_range(17..25), seed % 3 == 1, seed % 3 == 2);
+        let negative = chance.random_range(0..count);
+        for seq in 0..count {
+            let more = if seq == negative { "\n-1" } else { "" };
+            cluster.save_csv(0, seq, &format!("v\n{seq}{more}")).await.unwrap();
+        }
+        seconds(10).await;
+        if is_erased {
+            erase(&cluster, delete_negatives(&cluster).await).await;
+        }
+        let voters = back_up(&cluster);
+        if forgets_erasure {
+            erase(&cluster, delete_negatives(&cluster).await).await;
+        }
+        let mut disk = go_back(&mut cluster, voters).await;
+        let former = MemoryMachine::new(60).restart_from(disk.clone());
+        let before = segments(&disk);
+        // It cuts no segments of its own, so it has only those that it links.
+        cluster.store_config.segment_batches = 1000;
+        let store = Store::open(Host::new(former.clone()), cluster.store_config.clone()).await;
+        cluster.former_stores.push(store.unwrap());
+        disk.files.retain(|path, _| path.starts_with("manifests/"));
+        cluster.kill(3);
+        cluster.start(3, MemoryMachine::new(3).restart_from(disk)).await;
+        seconds(30).await;
+        let linked = segments(&cluster.machine(3).image()).iter().any(|it| before.contains(it));
+        assert_eq!(linked, !forgets_erasure, "{seed}");
+        assert_eq!(segments(&former.image()), before);
+        if forgets_erasure {
+            cluster.controller(0).give_up("t", 1).await.unwrap();
+        }
+        cluster.heal().await;
+        for seq in (0..count).chain(100..110) {
+            let rows = cluster.fetch(0, seq).await.ok().map(|it| it.num_rows());
+            let is_gone = seq >= count || seq == negative && forgets_erasure;
+            let due = if seq == negative && !is_erased { 2 } else { 1 };
+            assert_eq!(rows, (!is_gone).then_some(due), "{seed}: {seq}");
+        }
+    }
 }
 
 /// Has the ledger forget a deletion, and gives a disk on which its erasure had begun.

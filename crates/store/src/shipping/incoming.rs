@@ -7,12 +7,12 @@
 use std::{io::ErrorKind, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use tallyfold_host::File;
+use tallyfold_host::{File, Host};
 use tallyfold_model::{Error, Result};
 
 use super::{
     offer::SegmentId,
-    unpacker::{Flaw, Unpacker},
+    unpacker::{CopyTest, Flaw, Unpacker},
 };
 use crate::{
     batch::Batch, erasure_progress::Erasure, segment::OpenSegment, segment_handle::Segment,
@@ -71,6 +71,35 @@ impl Incoming {
         host.io(open).await
     }
 
+    /// Installs a hard link to a file on a disk of this node, as [`Self::finish`] would, if all its batches pass a test.
+    pub(crate) async fn link(
+        shard: Arc<LocalShard>,
+        (source, from): (Host, String),
+        id: SegmentId,
+        erasure: Erasure,
+        passes: CopyTest,
+    ) -> Result<()> {
+        // No transfer goes on under this name, so none can write into the source's file.
+        let path = format!("{}.link{INCOMING_SUFFIX}", Segment::path(&shard.folder.path, id.span));
+        let (folder, staged) = (shard.folder.clone(), path.clone());
+        let host = folder.context.host.clone();
+        let link = move || {
+            let host = &shard.folder.context.host;
+            shard.folder.delete(&path)?;
+            host.link(&*source, &from, &path)?;
+            // That may have made the folder again after its shard was removed.
+            if shard.folder.removed.is_cancelled() {
+                shard.folder.delete(&shard.folder.path)?;
+                return Err(shard.folder.overtaken());
+            }
+            let file = host.open(&path)?;
+            Result::<_>::Ok(Self { shard, id, path, file, received_bytes: id.size_bytes, erasure })
+        };
+        let arrival = host.io(link).await?.finish_if(passes).await;
+        host.io(move || folder.delete(&staged)).await?;
+        arrival.map(drop)
+    }
+
     /// The chunks that have yet to be appended, in order.
     pub fn missing_chunks(&self) -> impl Iterator<Item = Range<u64>> + Send + use<> {
         let chunk_bytes = self.shard.folder.context.config.shipping_chunk_bytes;
@@ -103,6 +132,10 @@ impl Incoming {
     /// lists for its span, and cuts through none of the shard's own segments. Each batch must also
     /// match its digest, since a value may have gone wrong before it got its checksum.
     pub async fn finish(self) -> Result<Arrival> {
+        self.finish_if(Arc::new(|_, _| true)).await
+    }
+
+    async fn finish_if(self, passes: CopyTest) -> Result<Arrival> {
         let shard = self.shard.clone();
         let span = self.id.span;
         let context = &shard.folder.context;
@@ -111,8 +144,8 @@ impl Incoming {
             if checked.flaw.is_some() {
                 break;
             }
-            let unpacker = checked.unpacker.clone();
-            checked.flaw = context.host.io(move || unpacker.flaw_in(unit)).await?;
+            let (unpacker, passes) = (checked.unpacker.clone(), passes.clone());
+            checked.flaw = context.host.io(move || unpacker.flaw_in(unit, &passes)).await?;
         }
         // Compaction runs at a low priority, so repair waits for it only if their spans overlap.
         let mut claim = shard.segments.span_in_compaction.lock().await;

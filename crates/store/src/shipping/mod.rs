@@ -17,5 +17,5 @@ pub use self::{
     incoming::{Arrival, Incoming},
     marks::IncomingMarks,
     offer::{Offer, SegmentId},
-    unpacker::{Flaw, Unpacker},
+    unpacker::{CopyTest, Flaw, Unpacker},
 };

@@ -23,6 +23,9 @@ pub enum Flaw {
     Misfit,
 }
 
+/// Whether a batch's copy may count.
+pub type CopyTest = Arc<dyn Fn(&Wanted, &BatchCopy) -> bool + Send + Sync>;
+
 /// A file's batches, a unit at a time. They are as unverified as any that a peer sends.
 #[derive(Clone)]
 pub struct Unpacker {
@@ -55,8 +58,8 @@ impl Unpacker {
         self.folder.context.host.io(unpack).await
     }
 
-    /// Verifies all the batches of a unit. It blocks.
-    pub(crate) fn flaw_in(&self, unit: usize) -> Result<Option<Flaw>> {
+    /// Verifies all the batches of a unit, which must also pass a test. It blocks.
+    pub(crate) fn flaw_in(&self, unit: usize, passes: &CopyTest) -> Result<Option<Flaw>> {
         let source = &self.source;
         let unit = &source.units()?[unit];
         let stored = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch);
@@ -65,6 +68,8 @@ impl Unpacker {
         for ((_, batch), copy) in members.iter().zip(copies) {
             if !self.folder.is_right(batch, &copy)? {
                 return Ok(Some(Flaw::WrongRows));
+            } else if !passes(&batch.id, &copy) {
+                return Ok(Some(Flaw::Misfit));
             }
         }
         Ok(None)

@@ -19,7 +19,7 @@ use crate::{
     resolver::rivals,
     shard::LocalShard,
     shard_state::{Readmission, ShardState},
-    shipping::{Incoming, Offer, SegmentId},
+    shipping::{CopyTest, Incoming, Offer, SegmentId},
 };
 
 /// A holder gives no larger chunk, whatever it is asked for.
@@ -256,6 +256,22 @@ impl Store {
     /// asked.
     pub async fn receive(&self, shard: Shard, id: SegmentId, erasure: Erasure) -> Result<Incoming> {
         Incoming::open(self.local(shard)?, id, erasure).await
+    }
+
+    /// Takes a segment of another store of this node by a hard link, so that it needs no space. It does nothing unless
+    /// the file could be [received](Self::receive) as it is, and all its batches pass a test.
+    pub async fn link(
+        &self,
+        shard: Shard,
+        (source, id): (&Store, SegmentId),
+        erasure: Erasure,
+        passes: CopyTest,
+    ) -> Result<()> {
+        let folder = source.folder(shard)?;
+        let segment = folder.shard_state.lock().segment_at(id.span.through).cloned();
+        let Some(segment) = segment.filter(|it| Offer::of(it).id == id) else { return Ok(()) };
+        let file = (folder.context.host.clone(), segment.path.clone());
+        Incoming::link(self.local(shard)?, file, id, erasure, passes).await
     }
 
     /// How many committed batches a shard knows that it has no good copy of.
