@@ -8,6 +8,10 @@ crash or hang · several faults · D85, D86, P44
 
 **Cause.** crates/tallyfold/src/quarantine.rs:36 moves all rows aside on the same disk, and crates/ingest/src/replica/quarantine.rs:141 copies each batch back without ever freeing any. So every worker needs its data's size again. Nothing checks or says that.
 
-**Fix.** It is open. This has been proposed: Take back by linking or moving the files that have only remembered batches, or free set-aside files once their batches are whole again. At least let the other replicas serve from one, and have the runbook and `problems` say what to do.
+**Fix.** A worker first takes its own segments back by hard links, so nothing is deleted and they need no space. A linked file is checked like a shipped one: it must have just the batches that the ledger lists for its span. Each batch must also pass the test of a copy that is taken back. It is staged under a name of its own, since an interrupted transfer writes into the file that it finds.
 
-**Test.** The case, which is expected to fail.
+Copies are still made of the WAL, of a segment with a forgotten batch or column, of a shard that a forgotten erasure has touched, and of a folder on another disk. To delete each file once its batches were back would have needed room for the largest segment too, and would have ended the rule that only an operator deletes that folder.
+
+It costs the main job nothing. Each linked batch is decoded twice, and none is written.
+
+**Test.** The case, and `a_replica_links_its_own_segments_back_unless_the_ledger_has_forgotten_some_of_them` in the suite `stories`.

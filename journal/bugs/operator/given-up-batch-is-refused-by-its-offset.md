@@ -8,6 +8,6 @@ broken promise · several faults · D89, P54
 
 **Cause.** crates/ledger/src/sealing/lookup.rs:168 drops the clause only for `SentAgain`. crates/ledger/src/sealing/given_up.rs:193 gives that only if it has the lost batch's record with its digest, which it lacks here.
 
-**Fix.** It is open. This has been proposed: Keep the records of given-up batches that were sealed, which sealed-losses-cannot-be-resent-in-order may need too. Where none is left, have the 409 say that the batch may have been given up, and is to be sent without `from_offset`. Say that in runbooks.md too.
+**Fix.** The holders [keep the manifest](sealed-losses-cannot-be-resent-in-order.md), so the record is found. Where no record is left, as without a manifest or in a restored table, nothing shows that the batch is the same. The 409 and the runbook then say to send it without `from_offset`.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_sealed_batch_from_an_offset_is_sent_again` in the suite `queries`.

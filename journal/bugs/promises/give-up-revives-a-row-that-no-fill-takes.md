@@ -8,6 +8,10 @@ broken promise · several faults · P49, D14
 
 **Cause.** A superseded row that fails a fill bars retractions, but crates/ledger/src/rules/state/give_up.rs:23 has no such bar. This is from reading.
 
-**Fix.** It is open. This has been proposed: Refuse the give-up until the operator also lets those rows go, as for predecessors. Do the same for rows that break a later constraint.
+**Fix.** Such a row has NULL in that column, which is what a fetch and a backup already showed. If a loss takes a batch whose retraction is barred, the ledger notes in it how many columns had fills, from version 13 on. The planner marks just those fills, and a marked expression is evaluated by `misfits.rs`. A query's own expressions and later fills fail as ever. A view with a retention is planned with the table's losses too, or a query would not find its expressions among the stored ones.
 
-**Test.** The case, which is expected to fail.
+To refuse the give-up was proposed, but the partition would then stay out of reach until the operator had deleted rows that still have copies. A row that breaks a later `CHECK` or `NOT NULL` counts again for the same reason, as under a constraint that is `NOT VALID`.
+
+Only a table with such a loss pays: its sums over those fills no longer come from totals, and an older view's rollup is passed over until its worker restarts. That is by reasoning. If a still later `USING` makes a value out of that NULL, queries show the value, while a fetch and a backup show NULL.
+
+**Test.** The case, and in the suite `queries`, `a_revived_row_is_null_where_a_fill_fails` and `so_it_is_in_a_view_that_outlives_it`.
