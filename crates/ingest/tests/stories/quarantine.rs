@@ -243,7 +243,8 @@ async fn a_replica_links_its_own_segments_back_unless_the_ledger_has_forgotten_s
         let mut disk = go_back(&mut cluster, voters).await;
         let former = MemoryMachine::new(60).restart_from(disk.clone());
         let before = segments(&disk);
-        // It cuts no segments of its own, so it has only those that it links.
+        // It cuts no segments of its own and is sent none, so it has only those that it links.
+        [4, 5].into_iter().for_each(|peer| cluster.wires.cut(NodeId(3), NodeId(peer)));
         cluster.store_config.segment_batches = 1000;
         let store = Store::open(Host::new(former.clone()), cluster.store_config.clone()).await;
         cluster.former_stores.push(store.unwrap());
@@ -253,6 +254,8 @@ async fn a_replica_links_its_own_segments_back_unless_the_ledger_has_forgotten_s
         seconds(30).await;
         let linked = segments(&cluster.machine(3).image()).iter().any(|it| before.contains(it));
         assert_eq!(linked, !forgets_erasure, "{seed}");
+        cluster.wires.heal();
+        seconds(30).await;
         assert_eq!(segments(&former.image()), before);
         if forgets_erasure {
             cluster.controller(0).give_up("t", 1).await.unwrap();
