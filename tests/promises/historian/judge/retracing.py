@@ -107,7 +107,7 @@ def meets_a_forgotten_district(world, rows, removals, event):
     where, staying = event["query"]["where"], rows["died"] >= world.horizon(event["end"])
     times = [condition for condition in where if condition[0] == "ts"]
     named = [district for district in range(len(DISTRICT_SHARES)) if can_be_met([*where, ["district", "=", district]])]
-    cleared = rows["district"][staying & (rows["born"] <= event["as_of"]) & matches(rows, times)]
+    cleared = rows["district"][staying & (rows["born"] <= event["as_of"])]
 
     def forgets(removal):
         left = rows["district"][staying & (rows["born"] <= removal.died)]
