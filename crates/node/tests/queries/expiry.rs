@@ -21,6 +21,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("outlined_batches_follow_a_shorter_retention", || outlined().boxed_local()),
     ("an_update_of_expired_rows_is_a_serialization_failure", || overtaken().boxed_local()),
     ("a_fetch_lacks_no_row_that_has_expired_since", || fetched().boxed_local()),
+    ("an_expiry_hides_nothing_that_a_partial_answer_lacks", || lacking().boxed_local()),
     ("a_partial_look_back_has_the_rows_of_its_fetched_parts", || in_part().boxed_local()),
     ("late_rows_expire_before_the_next_step", || late_rows().boxed_local()),
     ("a_new_table_refuses_its_transactions_old_rows", || born_old().boxed_local()),
@@ -251,6 +252,47 @@ async fn outlasting() -> Result<()> {
         };
         let row = &cluster.put_at(0, patient).await?.rows[0];
         ensure!(row[1].as_i64().is_some_and(|rows| row[0] == STAGES * rows), "{kind:?}: {row:?}");
+    }
+    Ok(())
+}
+
+/// The first stage wants the rows that expire, and the later ones do not.
+async fn lacking() -> Result<()> {
+    const WIDE: Setup = Setup { nodes: 12, ..SETUP };
+    let cluster = Cluster::start(&WIDE).await;
+    cluster.ask(&create(BY_BATCH, "20 seconds"), None).await?;
+    for meter in 0..12 {
+        for (seq, time) in [(0, at(30)), (1, at(900))] {
+            let row = format!("meter,ts,n\n{meter},{time},0");
+            cluster.save("t", &format!("p{meter}"), seq, &row).await?;
+        }
+    }
+    let (homes, layout) = (cluster.partitions_of("t").await?, cluster.layout());
+    let is_apart = |id: &_| layout.partitions[id].holders().all(|node| node.0 > 2);
+    let dark = homes.into_values().find(is_apart).expect("some partition is on no gateway");
+    layout.partitions[&dark].holders().for_each(|node| cluster.kill(node));
+    (0..12).for_each(|node| cluster.wires.set_distance(NodeId(node), Duration::from_millis(20)));
+    let newer = format!("FROM t WHERE ts > '{}'", at(800));
+    let stage = |nth| {
+        format!("(SELECT count(*) {newer} AND n <= {nth} * (SELECT count(DISTINCT meter) {newer}))")
+    };
+    let sql = format!(
+        "SELECT (SELECT count(*) FROM t), {}",
+        Vec::from_iter((1..=10).map(stage)).join(" + ")
+    );
+    for answers in 0.. {
+        let query = QueryRequest {
+            cache: false,
+            on_unreachable: OnUnreachable::Partial,
+            ..QueryRequest::new(&sql)
+        };
+        let reply = cluster.put_at(0, query).await?;
+        let lacking: i64 = reply.missing.iter().filter_map(|it| it["rows"].as_i64()).sum();
+        match reply.rows[0][0].as_i64().map(|it| it + lacking) {
+            Some(24) => {}
+            Some(12) if answers > 0 => break,
+            other => anyhow::bail!("answer {answers} accounts for {other:?} rows"),
+        }
     }
     Ok(())
 }

@@ -163,11 +163,18 @@ impl Run<'_> {
         query: &PlannedQuery,
         session: &Session,
     ) -> Result<(Rows, Vec<Missing>)> {
+        let at_first = self.catalog.clone();
         let rows = self.around_gaps(query).await?;
         self.waiting_for = None;
         let missing = match self.pins.missing(&self.left_out) {
             Some(missing) => missing,
-            None => Box::pin(self.missing(session)).await?,
+            None => {
+                // The ledger cannot say what an earlier fragment lacked if a later one has followed an expiry.
+                let read = self.tables.iter().filter(|_| !self.left_out.is_empty());
+                let mut read = read.filter_map(|id| at_first.tables.get(id));
+                read.try_for_each(|table| self.gateway.check_generation(table))?;
+                Box::pin(self.missing(session)).await?
+            }
         };
         Ok((with_first_row(self.with_sources(query, self.pins.held_by(rows))).await?, missing))
     }
