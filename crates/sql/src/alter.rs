@@ -15,7 +15,8 @@ use datafusion::{
     },
 };
 use tallyfold_model::{
-    Catalog, Code, Declaration, Error, Right, Table, TableSpec, TemporarySchema, View, ViewId,
+    Catalog, Code, Declaration, Error, Right, StateSource, Table, TableSpec, TemporarySchema, View,
+    ViewId,
 };
 
 use crate::{
@@ -26,6 +27,7 @@ use crate::{
     plain_view,
     planner::typed,
     quoted_name, state_tables,
+    state_tables::parse_view,
     syntax::{self, name_of, visit_sources},
     text::source_name,
     view_zone::IN_UTC,
@@ -157,7 +159,8 @@ fn materialized_following(
     catalog: &Catalog,
 ) -> Result<Vec<(String, String, String)>> {
     let rewrite = |view: &Arc<View>| {
-        Ok((view.name.clone(), view.select.clone(), rewritten(view, former, altered)?))
+        let select = rewritten(view, state_source(view, catalog), former, altered)?;
+        Ok((view.name.clone(), view.select.clone(), select))
     };
     catalog.views_of(former.id).map(rewrite).collect()
 }
@@ -179,7 +182,8 @@ fn users_of_dropped(
         return Vec::new();
     }
     let uses = |view: &&Arc<View>| {
-        meaning(&view.select, &with).ok() != meaning(&view.select, &without).ok()
+        let over = |table| meaning(&view.select, state_source(view, catalog), table).ok();
+        over(&with) != over(&without)
     };
     let materialized = catalog.views_of(former.id).filter(uses).map(|view| view.name.clone());
     [materialized.collect(), plain_view::planned_otherwise(catalog, [with, without], clock)]
@@ -245,19 +249,25 @@ fn apply(operation: &Operation, draft: &mut Draft) -> Result<()> {
 }
 
 /// The plainest text that means over the altered table what the view meant over the former one.
-pub(crate) fn rewritten(view: &View, former: &Table, altered: &Table) -> Result<String> {
+pub(crate) fn rewritten(
+    view: &View,
+    states: Option<&StateSource>,
+    former: &Table,
+    altered: &Table,
+) -> Result<String> {
     let name = quoted_name(&altered.spec.name);
     let read = plain_view::columns_read(&view.select, &catalog_of(former), former, 0.into());
     let needed = read.map_or_else(|| plain_view::words_of(&view.select), Ok)?;
     let reading = |source| reading_from(&view.select, &[(former.spec.name.clone(), source)].into());
-    let meant = meaning(&view.select, former)?;
+    let meant = meaning(&view.select, states, former)?;
     let candidates = [
         view.select.clone(),
         reading(name)?,
         reading(as_before(&former.spec, &altered.spec, |it| needed.contains(it)))?,
         reading(as_before(&former.spec, &altered.spec, |_| true))?,
     ];
-    let means_the_same = |select: &String| meaning(select, altered).is_ok_and(|it| it == meant);
+    let means_the_same =
+        |select: &String| meaning(select, states, altered).is_ok_and(|it| it == meant);
     candidates.into_iter().find(means_the_same).ok_or_else(|| cannot_follow(&view.name))
 }
 
@@ -284,10 +294,18 @@ pub(crate) fn as_before(
 }
 
 /// A view's fragment, in which columns go by their positions, and the names of its own columns.
-fn meaning(select: &str, table: &Table) -> Result<(Bytes, Vec<String>)> {
-    let plan = typed(syntax::parse_query(select)?, &catalog_of(table), None)?;
+fn meaning(
+    select: &str,
+    states: Option<&StateSource>,
+    table: &Table,
+) -> Result<(Bytes, Vec<String>)> {
+    let plan = typed(parse_view(select, states)?, &catalog_of(table), None)?;
     let names = plan.schema().fields().iter().map(|field| field.name().clone()).collect();
     Ok((ddl::view_fragment(plan)?.encode(table).map_err(carry)?, names))
+}
+
+fn state_source<'a>(view: &View, catalog: &'a Catalog) -> Option<&'a StateSource> {
+    catalog.states_of(view)?.state_source()
 }
 
 fn catalog_of(table: &Table) -> Catalog {

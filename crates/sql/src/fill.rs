@@ -163,15 +163,15 @@ impl<'a> Values<'a> {
             let Some(fill) = table.fill(column) else { continue };
             unseen.extend(sources(fill)?);
             branches.push((Box::new(is_written(table, stamp, column)), Box::new(value)));
-            value = self.in_row(at, column, self.unproven_columns)?;
+            value = self.in_row(at, column)?;
         }
         Ok(Expr::Case(Case::new(None, branches, Some(value.into()))))
     }
 
-    /// A column's value in a row that was written before the fill of `first_unwritten`. An `unproven` column is
-    /// NULL if its fill fails, or that of a column which it reads.
+    /// A column's value in a row that was written before the fill of `first_unwritten`. An unproven column is
+    /// NULL if its own fill fails, and later fills go on from that NULL.
     #[recursive::recursive]
-    fn in_row(&mut self, at: usize, first_unwritten: usize, unproven: usize) -> Result<Expr> {
+    fn in_row(&mut self, at: usize, first_unwritten: usize) -> Result<Expr> {
         let table = self.table;
         let Some(fill) = table.fill(at).filter(|_| first_unwritten <= at) else {
             return Ok(ident(&table.columns[at].name));
@@ -195,10 +195,8 @@ impl<'a> Values<'a> {
                  add a column and UPDATE it",
             ));
         }
-        let may_fail = at < unproven && !sources(fill)?.is_empty();
-        let unproven = if may_fail { 0 } else { unproven };
-        let value =
-            with_columns(value, |name| self.in_row(position(name)?, first_unwritten, unproven))?;
+        let may_fail = at < self.unproven_columns && !sources(fill)?.is_empty();
+        let value = with_columns(value, |name| self.in_row(position(name)?, first_unwritten))?;
         Ok(if may_fail { scalar::call(VALUE_OR_NULL, vec![value]) } else { value })
     }
 }
@@ -260,12 +258,17 @@ impl Planner {
         if !table.needs_fill(rows) {
             return Ok(rows.clone());
         }
-        let programs = self.fills.of(table, || {
-            let mut values = Values::of(table);
-            let compile =
-                |(at, _)| self.compile(&[guarded("", || values.shown(at))?], &table.arrow_schema());
-            table.fills().map(compile).collect()
-        })?;
+        let is_lenient = misfit == Misfit::IsNull;
+        let programs =
+            if is_lenient { &self.lenient_fills } else { &self.fills }.of(table, || {
+                let mut values = Values::of(table);
+                let compile = |(at, _)| {
+                    // As in a query, the NULL arises at the fill that fails. The evaluation sees to the last one.
+                    values.unproven_columns = if is_lenient { at } else { 0 };
+                    self.compile(&[guarded("", || values.shown(at))?], &table.arrow_schema())
+                };
+                table.fills().map(compile).collect()
+            })?;
         let mut columns = rows.columns().to_vec();
         for ((at, _), program) in table.fills().zip(programs.iter()) {
             columns[at] = program.evaluate_with(rows, misfit)?.remove(0);

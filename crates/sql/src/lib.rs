@@ -142,6 +142,7 @@ pub use sandboxed::{
 pub use scalar::{as_text, client_text, date_bin};
 pub use size::{batch_bytes, widest_bytes};
 pub use stand_ins::{SHORT_TEXT_BYTES, StandIns};
+pub use state_tables::meant_text;
 pub use statement::Statement;
 pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowFunctions, WindowPass};

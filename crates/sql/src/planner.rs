@@ -42,6 +42,8 @@ pub struct Planner {
     sides: Arc<SideStore>,
     pub(crate) checks: RecentPrograms,
     pub(crate) fills: RecentPrograms,
+    /// The same fills, for rows on which some may fail.
+    pub(crate) lenient_fills: RecentPrograms,
     pub(crate) trials: state_tables::CompiledTrials,
 }
 
@@ -70,6 +72,7 @@ impl Planner {
             sides: Arc::default(),
             checks: RecentPrograms::default(),
             fills: RecentPrograms::default(),
+            lenient_fills: RecentPrograms::default(),
             trials: Default::default(),
         }
     }

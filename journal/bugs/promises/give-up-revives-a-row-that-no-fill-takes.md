@@ -12,6 +12,6 @@ broken promise · several faults · P49, D14
 
 To refuse the give-up was proposed, but the partition would then stay out of reach until the operator had deleted rows that still have copies. A row that breaks a later `CHECK` or `NOT NULL` counts again for the same reason, as under a constraint that is `NOT VALID`.
 
-Only a table with such a loss pays: its sums over those fills no longer come from totals, and an older view's rollup is passed over until its worker restarts. That is by reasoning. If a still later `USING` makes a value out of that NULL, queries show the value, while a fetch and a backup show NULL.
+Only a table with such a loss pays: its sums over those fills no longer come from totals, and an older view's rollup is passed over until its worker restarts. That is by reasoning. A still later `USING` that makes a value out of that NULL [needed another fix](../backups/restore-loses-a-mended-revived-value.md).
 
 **Test.** The case, and in the suite `queries`, `a_revived_row_is_null_where_a_fill_fails` and `so_it_is_in_a_view_that_outlives_it`.

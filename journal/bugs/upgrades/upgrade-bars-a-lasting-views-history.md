@@ -10,6 +10,8 @@ lost data · unusual use · P64, P65
 
 **Fix.** Such a view's source has the same mark as a fill. One without it is respelt wherever its rows or states are planned, so it keeps the meaning that 0.6 gave it. A backup with a marked view has format 7. It costs nothing.
 
-**Not covered.** The two forms that no spelling can give, as for fills. And `ALTER TABLE` is refused beside a view whose text this release refuses, such as `origin => 'Europe/Zurich'`.
+**Not covered.** The two forms that no spelling can give, as for fills.
+
+A check of this fix found three more places that parsed the text: `UNDROP`, `ALTER TABLE` and `verify`. The first two now respell it too, and `/v1/tables` gives the respelt text to the third. Their cases are `older-lasting-view-cannot-be-undropped` and `verify-misreads-an-older-lasting-view`.
 
 **Test.** The case, which needs `EARLIER`, and `an_older_view_with_states_keeps_its_meaning`.

@@ -26,7 +26,7 @@ use datafusion::{
 };
 use tallyfold_model::{Catalog, StateSource, Table, TableId};
 
-use crate::syntax;
+use crate::{planner::guarded, syntax};
 
 pub(crate) use self::{
     functions::{MERGED, finish, finished_statistic, merged},
@@ -58,6 +58,15 @@ pub(crate) fn parse_view(select: &str, source: Option<&StateSource>) -> Result<B
         syntax::respell_version_12(&mut *query);
     }
     Ok(query)
+}
+
+/// A text that means by today's rules what the query of a view with states means.
+pub fn meant_text(select: &str, source: &StateSource) -> String {
+    let respelt = guarded(select, || {
+        let meant = parse_view(select, Some(source))?;
+        Ok((meant != syntax::parse_query(select)?).then(|| syntax::sql_of(&*meant)))
+    });
+    respelt.ok().flatten().unwrap_or_else(|| select.into())
 }
 
 /// The plan of a view, marked as having this state table.

@@ -145,7 +145,7 @@ pub(crate) fn undrop(name: String, catalog: &Catalog) -> Result<Statement> {
 fn select_over(table: &Table, name: &str, source: &StateSource) -> Result<String> {
     let first =
         View { id: ViewId(0), name: name.into(), table: table.id, select: source.select.clone() };
-    crate::alter::rewritten(&first, &former_table(source, table), table)
+    crate::alter::rewritten(&first, Some(source), &former_table(source, table), table)
 }
 
 /// Fails if a change to a table would keep one of its dropped views from being brought back.

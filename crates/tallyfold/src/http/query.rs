@@ -187,6 +187,7 @@ fn describe(table: &Table, catalog: &Catalog, front: &tallyfold_node::Front) -> 
     let views = catalog.views_of(table.id).map(|view| {
         let mut described = json!({"name": view.name, "select": view.select});
         if let Some(source) = catalog.states_of(view).and_then(|it| it.state_source()) {
+            described["select"] = tallyfold_sql::meant_text(&view.select, source).into();
             described["outlives_rows"] = true.into();
             described["has_history"] =
                 catalog.states_of(view).is_some_and(|it| front.may_have_batches(it)).into();
