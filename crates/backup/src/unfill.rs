@@ -51,9 +51,17 @@ impl Unfill {
         let mut choices = Self::choices(table, dropped, stamp_column, written);
         let mut sound =
             BTreeSet::from_iter(choices.iter().flat_map(|it| &it.former_types).copied());
-        while !sound.is_empty()
+        // A fill may fail on a superseded row, which a give-up can revive. Such a row needs the NULL that its file has.
+        let computed =
+            table.fills().filter(|&(at, _)| written <= at && table.sources(at).next().is_some());
+        let computed =
+            Vec::from_iter(computed.map(|it| it.0).filter(|_| table.primary_key.is_some()));
+        while !(sound.is_empty() && computed.is_empty())
             && let Some(slice) = filled.next().transpose()?
         {
+            for &at in computed.iter().filter(|&&at| may_have_failed(table, at, &slice)) {
+                choices.retain(|it| it.stamp.is_some_and(|stamp| at < stamp as usize));
+            }
             sound.retain(|&(former, present)| {
                 let former = slice.column(former);
                 cast(slice.column(present), former.data_type()).is_ok_and(|it| &it == former)
@@ -117,6 +125,13 @@ impl Unfill {
         let columns = (0..fields.len()).map(column).collect::<Result<_, _>>()?;
         RecordBatch::try_new(schema.into(), columns)
     }
+}
+
+/// Whether a fill has made a NULL out of a value.
+fn may_have_failed(table: &TableSpec, at: usize, filled: &RecordBatch) -> bool {
+    let (values, sources) = (filled.column(at), Vec::from_iter(table.sources(at)));
+    let has_source = |row| sources.iter().any(|&it| filled.column(it).is_valid(row));
+    (0..values.len()).any(|row| values.is_null(row) && has_source(row))
 }
 
 #[cfg(test)]

@@ -10,4 +10,6 @@ wrong answer · one fault · P26, P27
 
 **Fix.** A query that has left a partition out begins again if any of its tables has had an expiry since the attempt began. As for any other, its rows are pinned after two tries. Complete answers pay nothing.
 
-**Test.** The case, `record/missing-leaves-out-batches-that-expire-meanwhile`, and `expiry::an_expiry_hides_nothing_that_a_partial_answer_lacks`.
+The same mistake hid a loss that expired between two fragments, with no partition away. An answer now names the losses with which its attempt began.
+
+**Test.** The case, `record/missing-leaves-out-batches-that-expire-meanwhile`, `record/expiry-hides-what-was-given-up`, and `expiry::an_expiry_hides_nothing_that_a_partial_answer_lacks`.

@@ -204,6 +204,14 @@ impl Run<'_> {
             let is_erased = |table: &Arc<Table>| self.check_not_overtaken(table).is_err();
             let is_overtaken = has_expired && self.catalog.tables.values().any(is_erased);
             if raised.is_none() && !is_overtaken && !regrets_pins {
+                // An earlier fragment has lacked given-up rows even if they have expired since, so the answer names them.
+                for table in at_first.tables.values().filter(|it| it.real_losses().next().is_some())
+                {
+                    if self.catalog.tables.get(&table.id).is_some_and(|it| !Arc::ptr_eq(it, table))
+                    {
+                        Arc::make_mut(&mut self.catalog).tables.insert(table.id, table.clone());
+                    }
+                }
                 return outcome;
             }
             self.catalog = raised.unwrap_or_else(|| self.catalog.clone());

@@ -2,7 +2,6 @@
 
 A restored backup must give the same rows. CONTROL=1 mends it by `UPDATE`.
 """
-# Nightly: it takes longer than a few seconds.
 import shutil
 
 from cases.operator._backups import CONTROL, must
