@@ -16,7 +16,8 @@ use crate::rules::{LogPosition, forgotten};
 ///    too. One absent node is excused, or a small cluster would wait for any dead worker, unless it is the only
 ///    member that does not vote, and so the only witness. Even that is not awaited once the log shows
 ///    that its vote or all its partitions have gone to others, since it may have been dead for long. But if
-///    the asker's folder [is a copy](super::original), that log may be from before the member returned.
+///    the asker's folder [is a copy](super::original), and no majority has its own, that log may be from before the
+///    member returned.
 /// 3. Some member of every site has answered. Whole sites are put back from snapshots of their volumes,
 ///    and the one that is absent may be the only one that was not.
 pub(super) fn are_enough(

@@ -150,9 +150,10 @@ impl Inquiry {
         let lacks = missing.is_some();
         let lacks_voters = !unheard_voters.is_empty() || !emptied.is_empty();
         let are_excused = silent.iter().all(|it| incarnation.excused.contains(it));
-        if lacks
-            || lacks_voters
-            || !are_excused && !are_enough(&layout, &voters, &silent, incarnation.is_copy)
+        // Voters on their own folders would go on by themselves, but cannot if a copy has the longest log.
+        let is_original = |voter| reports.get(&voter).is_some_and(|it| !it.is_copy);
+        let is_copy = incarnation.is_copy && !report.is_quorum(is_original);
+        if lacks || lacks_voters || !are_excused && !are_enough(&layout, &voters, &silent, is_copy)
         {
             if lacks || began.elapsed() >= PATIENCE {
                 // A dead worker must not hide from the operator that voters have lost their disks.

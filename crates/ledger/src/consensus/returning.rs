@@ -43,6 +43,9 @@ pub(super) struct Report {
     pub voters: Vec<BTreeSet<NodeId>>,
     /// Whether it has kept running, or has caught up since it started.
     pub remembers: bool,
+    /// Whether its folder was [a copy](super::original) when it started.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    pub is_copy: bool,
 }
 
 impl Report {

@@ -103,7 +103,7 @@ impl Incarnation {
         let voters = membership.get_joint_config().clone();
         let replicas = membership.nodes().map(|(_, member)| member.clone());
         Ok(Polled {
-            report: Report { ballot, last, voters, remembers },
+            report: Report { ballot, last, voters, remembers, is_copy: self.is_copy },
             has_just_founded: node.has_just_founded.load(Relaxed),
             replicas: replicas.collect(),
             incarnation_number: self.incarnation_numbers.own(),

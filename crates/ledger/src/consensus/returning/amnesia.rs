@@ -73,8 +73,10 @@ impl Amnesia {
             let remembers =
                 matches!(it, Voter::Sound { .. }) || self.rule == Rule::AnyVouch && node != me;
             let (last, voters) = (end(it.has_entry()), vec![voters.clone()]);
-            is_heard(node)
-                .then_some((node, Report { ballot: Some(ballot), last, voters, remembers }))
+            is_heard(node).then_some((
+                node,
+                Report { ballot: Some(ballot), last, voters, remembers, is_copy: false },
+            ))
         };
         let reports = voters.iter().zip(world).filter_map(report).collect();
         let Verdict::Return { target, .. } = judge(me, &reports, OwnDisk::Suspect) else {

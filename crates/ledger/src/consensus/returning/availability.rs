@@ -99,7 +99,7 @@ fn is_majority(world: &World, nodes: &Nodes) -> bool {
 /// Whether a voter that restarts can return with the help of just these nodes.
 fn can_return(world: &World, me: NodeId, up: &Nodes, own_disk: OwnDisk) -> bool {
     let (ballot, voters) = (Some(Ballot { term: 1, node_id: me }), vec![world.voters.clone()]);
-    let report = Report { ballot, last: None, voters, remembers: true };
+    let report = Report { ballot, last: None, voters, remembers: true, is_copy: false };
     let reports = (&world.voters & up).into_iter().map(|node| (node, report.clone())).collect();
     judge(me, &reports, own_disk) != Verdict::Wait
 }

@@ -228,6 +228,7 @@ impl Raft {
                 last: has_log.then(|| LogId::new(ballot(rank), phase as u64)),
                 voters: phase.outsiders().iter().filter(|_| has_log).map(all_but).collect(),
                 remembers: id != self.forgetful,
+                is_copy: false,
             };
             Some((NodeId(id as u32), report))
         };

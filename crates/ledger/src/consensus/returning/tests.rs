@@ -139,8 +139,13 @@ fn those_heard_meet_every_quorum_and_a_site_of_six_may_be_down() {
     for count in 1..=7 {
         let voters: BTreeSet<_> = (0..count).map(NodeId).collect();
         let ballot = Ballot { term: 1, node_id: NodeId(0) };
-        let report =
-            Report { ballot: Some(ballot), last: None, voters: vec![voters], remembers: true };
+        let report = Report {
+            ballot: Some(ballot),
+            last: None,
+            voters: vec![voters],
+            remembers: true,
+            is_copy: false,
+        };
         let with_me = || (0..1_u32 << count).filter(|set| set & 1 == 1);
         for heard in with_me() {
             let ids = (0..count).filter(|id| heard >> id & 1 == 1);
@@ -162,6 +167,7 @@ fn after_a_leader_left(voters: &[u32], ballot: Ballot) -> BTreeMap<NodeId, Repor
         last: Some(LogId::new(former, index)),
         voters: vec![voters.iter().copied().map(NodeId).collect()],
         remembers: true,
+        is_copy: false,
     };
     let voting = voters.iter().map(|&voter| (NodeId(voter), report(ballot, 7)));
     voting.chain([(NodeId(9), report(former, 8))]).collect()
@@ -190,6 +196,7 @@ fn the_end_of_a_change_that_no_voter_holds_sets_no_floor() {
         last,
         voters: voters.iter().map(|set| set.iter().copied().map(NodeId).collect()).collect(),
         remembers: false,
+        is_copy: false,
     };
     for holder in [1, 6] {
         let mut reports = BTreeMap::from([
