@@ -161,3 +161,27 @@ By the medians, the plain load takes 6% more CPU and 6% more memory. With correc
 | protocol | Version 11 has all new messages, commands and rules, and there is no way back after `finalize`. `load` asks for a table's given-up identities, and marks every cut. Posts name their release in a header. |
 | availability | A give-up needs every worker. A cluster with one member that does not vote waits for it after a power loss, and a majority of empty voters waits for `accept-loss`. `healthy` waits until a worker has read its files. Writers get a 429 while a partition's corrections are behind. More resent batches and retractions get a 409, and more transactions 40001, where they gave wrong rows. |
 | disk | A single voter syncs twice for each commit, and a busy shard once more a second. Rewrites take about twice as long. |
+
+## From f9352a16 to fe5edf11
+
+The two ran in turn, three times each, on an otherwise idle machine of 32 AMD EPYC cores: `tallyfold bench --scale small --phases everything --seconds 20 --seed 77001`, and the same with `--variant corrected`. These are all the runs. All count, with no failed request and no wrong answer.
+The figures are the sum of the fixes and of the work on speed, and no change was measured by itself here.
+
+| | plain, `f9352a16` | plain, `fe5edf11` | corrected, `f9352a16` | corrected, `fe5edf11` |
+| --- | --- | --- | --- | --- |
+| all bytes, KB/s | 132.4, 136.4, 133.7 | 133.7, 134.5, 133.2 | 209.4, 211.6, 215.3 | 203.9, 202.3, 205.8 |
+| cores in use | 1.21, 1.60, 1.17 | 1.35, 1.38, 1.30 | 1.68, 1.55, 1.64 | 1.63, 1.48, 1.53 |
+| memory of the mean node, MB | 163, 164, 163 | 170, 170, 174 | 204, 207, 208 | 221, 220, 219 |
+| p99 of writes, ms | 138, 148, 131 | 140, 135, 136 | 141, 136, 141 | 137, 138, 151 |
+| p99 of the slowest dashboard | 120, 129, 119 | 121, 122, 121 | 130, 128, 126 | 126, 127, 124 |
+| p99 of Q5 | 155, 175, 150 | 153, 159, 136 | 172, 163, 171 | 174, 160, 169 |
+
+By the medians, `corrected` moves 4% fewer bytes on 7% less CPU, and takes 6% more memory. The plain load moves the same bytes, and takes 12% more CPU and 4% more memory. That was not traced. The host was busy during the second run of `f9352a16`.
+
+### Changes of format, protocol and availability
+
+| kind | change |
+| --- | --- |
+| format | Lists of superseded rows and rollups have new formats, and each worker works them out again at its upgrade. A backup has format 7 if it holds what 0.6 would misread, and carries used identities. The ledger has new state after `finalize`, and keeps the manifests of given-up epochs. |
+| protocol | Version 13 has all new messages, commands and rules, among them the audits of replicas. There is no way back after `finalize`. A node no longer runs beside 0.5. |
+| availability | `healthy`, `retire` and the deletion of old copies wait for an audit. `readmit` and some definitions wait for `finalize`. Voters that are mostly on copied folders wait for a replaced witness. A session with temporary tables ends after 30 s of its gateway's silence. A slow write can hold back an expiry or an erasure. A large write that rereads its table begins again at each correction, and so does a partial answer at an expiry. `load` and `kafka` stop where they used to guess. |
